@@ -16,19 +16,22 @@ import uvloop
 from benchmarks.fanout.comparison import compare_servers
 from benchmarks.fanout.hosts import run_gateway_host, run_subscriber_host
 from benchmarks.fanout.origin import Origin, RunOptions
-from benchmarks.fanout.sequence import Version, measure_alarms, record_versions
+from benchmarks.fanout.path import create_path
+from benchmarks.fanout.recording import record_versions
+from benchmarks.fanout.sequence import SequenceOptions, measure_alarms
 from benchmarks.fanout.servers import ServerOptions
 from benchmarks.fanout.subscribers import (
     CONNECTIONS_PER_PROCESS,
     create_credentials,
 )
 from quakemesh.gateway.worker import raise_open_file_limit
+from quakemesh.simulation.cluster.page_streams import PAGE_QUERY
 
 _TIMEOUT_S = 900.0
 _ORIGIN_PORT = 8468
-_FULL_SIZE_WRITES_PER_SUBSCRIBER_S = 64 * 50_000 / 2_100_000
 
 ServerKind = StrEnum("ServerKind", ["quakemesh", "nats", "mosquitto", "kernel"])
+Stage = StrEnum("Stage", ["nats", "lossless", "bottleneck", "lossy", "paused", "killed"])
 OriginUrl = Annotated[str, typer.Argument(help=f"Such as http://127.0.0.1:{_ORIGIN_PORT}.")]
 Cores = Annotated[str, typer.Option(help="Such as 0-3. Start this command on other cores.")]
 
@@ -60,16 +63,26 @@ def record_sequence(versions_file: Path, magnitude: float = 6.5, seed: int = 1) 
 
 
 @app.command("sequence")
-def run_sequence(versions_file: Path, server_cores: Cores, count: int = 8200) -> None:
-    """Time the alarms of recorded versions, with TLS, at the full size's writes per subscriber."""
-    versions = msgspec.json.decode(versions_file.read_bytes(), type=list[Version])
-    writes_per_s_max = _FULL_SIZE_WRITES_PER_SUBSCRIBER_S * count / 2
-    with tempfile.TemporaryDirectory() as directory:
-        process_count = math.ceil(count / CONNECTIONS_PER_PROCESS)
-        options = ServerOptions(
-            process_count, server_cores, Path(directory), create_credentials(), writes_per_s_max
-        )
-        uvloop.run(measure_alarms(versions, options, count))
+def run_sequence(
+    versions_files: list[Path],
+    server_core: Annotated[int, typer.Option(help="Start this command on three or more other cores.")],
+    stage: Annotated[list[Stage], typer.Option(help="Can be repeated. `killed` must be the last.")],
+    count: int = 32_800,
+    bottleneck_mbit_s: float = 150.0,
+    loss_percent: float = 1.0,
+    query: Annotated[str, typer.Option(help="The streams' format and threshold.")] = PAGE_QUERY,
+    domains: Annotated[bool, typer.Option(help="Without them, no backup is promoted.")] = True,
+    writes_per_s_max: Annotated[float, typer.Option(help="For each of the four gateways.")] = math.inf,
+    namespace_prefix: str = "quakemesh-fanout",
+) -> None:
+    """Time the alarms of recorded quakes for one core's share of the city. It needs root.
+
+    `lossy`, `paused` and `killed` play only the first quake. The last two stop one of four gateways.
+    """
+    options = SequenceOptions(versions_files, stage, count, bottleneck_mbit_s, loss_percent, query, domains)
+    with tempfile.TemporaryDirectory() as directory, create_path(namespace_prefix, [server_core]) as path:
+        servers = ServerOptions(1, str(server_core), Path(directory), create_credentials(), writes_per_s_max)
+        uvloop.run(measure_alarms(options, servers, path))
 
 
 @app.command("origin")

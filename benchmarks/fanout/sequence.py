@@ -1,106 +1,251 @@
-"""Plays the versions of a large quake, and times each subscriber's alarm."""
+"""Plays recorded quakes to one core's share of the city, and times and checks each subscriber's alarm."""
 
 import asyncio
 import contextlib
+import itertools
+import json
+import signal
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
+import psutil
 
-from benchmarks.detection.common import build_city
-from benchmarks.detection.sequences import pick_sequence
-from benchmarks.fanout.rounds import SETTLING_S, encode_payload
-from benchmarks.fanout.servers import ServerOptions, start_chained_gateway
-from benchmarks.fanout.subscribers import Load, Result, collect_results, start_clients
-from quakemesh.replay.engine import replay_picks
-from quakemesh.seismology.geometry import compute_distance_km
-from quakemesh.seismology.types import StationTable
-from quakemesh.simulation.pick_generator.cases import EVENT_TIME
-from quakemesh.simulation.quake import draw_quake
+from benchmarks.fanout.pages import Receipts, collect_receipts, start_pages
+from benchmarks.fanout.path import SERVER_HOST, NetworkPath
+from benchmarks.fanout.recording import Version
+from benchmarks.fanout.rounds import encode_payload
+from benchmarks.fanout.servers import ServerOptions, start_brokers, start_chained_gateway
+from benchmarks.fanout.subscribers import Load, collect_results, start_clients
+from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S
+from quakemesh.gateway.config import DomainConfig
+from quakemesh.gateway.pacing import PROBE_INTERVAL_S, RETRANSMISSION_WAIT_S, read_tcp_counters
+from quakemesh.mesh.effects import Delivery
+from quakemesh.seismology.alarm_area import compute_area_intensity
+from quakemesh.seismology.types import PICK_AGE_S_MAX
+from quakemesh.simulation.cluster.gateway_choice import Gateway as ListedGateway
 from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 from support.gateway.network import LATITUDE, LONGITUDE, Gateway, Network
-from support.ports import find_free_port
 
-_NODE_COUNT = 1000
-_DURATION_S = 12.0
-_TIMEOUT_S = 300.0
-
-
-class Version(msgspec.Struct):
-    """Both times count from the issue of the first version. `estimate` has further fields of the solution."""
-
-    issued_time: float
-    origin_time: float
-    estimate: dict[str, float]
+GATEWAY_COUNT = 4
+_FIRST_PORT = 8500
+_TIMEOUT_S = 1800.0
+_PAUSE_S = 8.0
 
 
-def record_versions(magnitude: float, seed: int) -> list[Version]:
-    """Run a generated quake through the picker and the detector, and move its city to the subscribers."""
-    city = build_city(_NODE_COUNT, "citywide", seed)
-    quake = replace(draw_quake(city, seed, EVENT_TIME), magnitude=magnitude)
-    stations = StationTable.from_stations(city.stations)
-    alerts = list(replay_picks(stations, pick_sequence(city, [quake], seed, _DURATION_S)))
-    start_time, versions = alerts[0].issued_time, []
-    for alert in alerts:
-        solution = alert.solution
-        estimate = {
-            "latitude": float(solution.latitude - stations.latitude.mean() + LATITUDE),
-            "longitude": float(solution.longitude - stations.longitude.mean() + LONGITUDE),
-        } | {name: getattr(solution, name) for name in ("depth_km", "magnitude", "magnitude_uncertainty")}
-        versions.append(Version(alert.issued_time - start_time, solution.origin_time - start_time, estimate))
-    return versions
+@dataclass(frozen=True)
+class SequenceOptions:
+    """`stages` run in their order. A bottleneck remains for all later ones."""
+
+    versions_files: Sequence[Path]
+    stages: Sequence[str]
+    count: int
+    bottleneck_mbit_s: float
+    loss_percent: float
+    query: str
+    has_domains: bool
 
 
-async def measure_alarms(versions: Sequence[Version], options: ServerOptions, count: int) -> None:
-    """Each of `count` subscribers holds a stream to one of two gateways, and a backup to the other."""
-    origin, addresses = Gateway(Network()), [("127.0.0.1", find_free_port()) for _ in range(2)]
-    await origin.start()
-    async with contextlib.AsyncExitStack() as stack:
-        stack.push_async_callback(origin.stop)
-        for address in addresses:
-            gateway = start_chained_gateway(origin.url, origin.network.network_key, options, *address)
+class _Usage(NamedTuple):
+    time: float
+    cpu_s: float
+    write_count: int
+    retransmitted_count: int
+
+
+def _read_usage(processes: Sequence[psutil.Process]) -> _Usage:
+    """A killed process keeps its counters until it is waited for."""
+    cpu_s = sum(process.cpu_times().user + process.cpu_times().system for process in processes)
+    write_count = sum(process.io_counters().write_count for process in processes)
+    return _Usage(time.time(), cpu_s, write_count, read_tcp_counters().retransmitted_count)
+
+
+class _Run:
+    def __init__(self, options: SequenceOptions, servers: ServerOptions, path: NetworkPath) -> None:
+        self.options, self.servers, self.path = options, servers, path
+        self.origin = Gateway(Network())
+        self.positions = np.random.default_rng(0).normal(
+            (LATITUDE, LONGITUDE), (0.08, 0.1), (options.count, 2)
+        )
+        self.is_correct = True
+        self._quake_numbers = itertools.count(1)
+
+    async def start_gateways(self, stack: contextlib.AsyncExitStack) -> None:
+        """Each gateway is a failure domain, and all share the servers' cores."""
+        await self.origin.start()
+        stack.push_async_callback(self.origin.stop)
+        addresses = {str(index): (SERVER_HOST, _FIRST_PORT + index) for index in range(GATEWAY_COUNT)}
+        domains = [DomainConfig(name, ("https://{}:{}".format(*item),)) for name, item in addresses.items()]
+        for address in addresses.values():
+            gateway = start_chained_gateway(
+                self.origin.url,
+                self.origin.network.network_key,
+                self.servers,
+                *address,
+                domains=domains if self.options.has_domains else (),
+            )
             await stack.enter_async_context(gateway)
-        load = Load("quakemesh", addresses, count, 2, options.credentials, reports_receipts=True)
-        pipes = await asyncio.to_thread(stack.enter_context, start_clients(load, time.time() + _TIMEOUT_S))
-        await asyncio.sleep(SETTLING_S)
-        publish_times = await _publish_versions(origin, versions)
-        await asyncio.sleep(2 * SETTLING_S)
-        delays_s = np.concatenate(
-            [_compute_delays(result, publish_times) for result in collect_results(pipes)]
+        self.processes = psutil.Process().children()
+        gateways = [ListedGateway(address, name) for name, address in addresses.items()]
+        namespace, start_time = self.path.get_namespace("clients"), time.time()
+        pages = start_pages(namespace, gateways, self.positions, self.options.query, _TIMEOUT_S)
+        self.pipes = await asyncio.to_thread(stack.enter_context, pages)
+        print(f"# {2 * self.options.count:,} streams opened in {time.time() - start_time:.0f} s", flush=True)
+        await self._avoid_probe(HEARTBEAT_INTERVAL_S)
+        start = _read_usage(self.processes)
+        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        usage = np.subtract(_read_usage(self.processes), start)
+        self.idle_rates = usage / usage[0]
+        print("# idle: {:.2f} cores and {:,.0f} writes a second".format(*self.idle_rates[1:3]), flush=True)
+
+    async def run_stage(self, stage: str) -> None:
+        files, victim = self.options.versions_files, self.processes[0]
+        if stage == "bottleneck":
+            self.path.set_bottleneck(self.options.bottleneck_mbit_s)
+            # As in any minute of a gateway's life, one probe has preceded the quake.
+            newest = max(
+                (alert.expiry_time for alert in self.origin.network.newest_alerts.values()), default=0
+            )
+            await asyncio.sleep(max(0.0, newest - time.time()))
+            await self._avoid_probe(PROBE_INTERVAL_S)
+        if stage == "lossy":
+            self.path.set_loss(self.options.loss_percent)
+        signal_number = {"paused": signal.SIGSTOP, "killed": signal.SIGKILL}.get(stage)
+        for versions_file in files if stage in ("lossless", "bottleneck") else files[:1]:
+            await asyncio.to_thread(collect_receipts, self.pipes)
+            start = _read_usage(self.processes)
+            if signal_number is not None:
+                victim.send_signal(signal_number)
+            if stage == "paused":
+                asyncio.get_running_loop().call_later(_PAUSE_S, victim.resume)
+            deliveries = await self._play_quake(versions_file, self.origin.publish)
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S + 1)
+            usage = np.subtract(_read_usage(self.processes), start)
+            receipts = await asyncio.to_thread(collect_receipts, self.pipes)
+            result = self._judge_receipts(deliveries, receipts) | self._describe_usage(usage)
+            print(json.dumps({"stage": stage, "quake": versions_file.stem} | result), flush=True)
+        if stage == "lossy":
+            self.path.set_loss(0)
+
+    async def run_brokers(self) -> None:
+        """nats-server carries every version to as many streams, on the same cores and the same path."""
+        servers = ServerOptions(
+            GATEWAY_COUNT, self.servers.cores, self.servers.directory, self.servers.credentials
         )
-    if np.isinf(delays_s).any():
-        raise SystemExit(f"{np.isinf(delays_s).sum()} subscribers got no version that sounds")
-    p50, p99, last = 1000 * np.percentile(delays_s, [50, 99, 100])
-    print(f"{len(delays_s):,} alarms: p50 {p50:.0f}, p99 {p99:.0f}, last {last:.0f} ms")
+        others, stream_count = set(psutil.Process().children()), 2 * self.options.count
+        async with contextlib.AsyncExitStack() as stack:
+            addresses, publish = await stack.enter_async_context(start_brokers("nats", servers, SERVER_HOST))
+            processes = list(set(psutil.Process().children()) - others)
+            load = Load(
+                "nats", addresses, stream_count, 1, servers.credentials, self.path.get_namespace("clients")
+            )
+            pipes = await asyncio.to_thread(
+                stack.enter_context, start_clients(load, time.time() + _TIMEOUT_S)
+            )
+            payloads = []
+            for versions_file in self.options.versions_files:
+                await asyncio.sleep(3)
+                start = _read_usage([item for item in processes if item.name() == "nats-server"])
+                deliveries = await self._play_quake(versions_file, publish)
+                payloads += [encode_payload(delivery).decode() for delivery in deliveries]
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+                cpu_s = (
+                    _read_usage([item for item in processes if item.name() == "nats-server"]).cpu_s
+                    - start.cpu_s
+                )
+                print(
+                    json.dumps({"stage": "nats", "quake": versions_file.stem, "cpu_s": round(cpu_s, 2)}),
+                    flush=True,
+                )
+            counts = (
+                sum(item.values())
+                for result in collect_results(pipes)
+                for item in result.latency_counts.values()
+            )
+            self.is_correct &= sum(counts) == stream_count * len(payloads)
+
+    async def _avoid_probe(self, duration_s: float) -> None:
+        """Return after the next probe if that is due within `duration_s`."""
+        if (delay_s := -time.time() % PROBE_INTERVAL_S) <= duration_s:
+            await asyncio.sleep(delay_s + RETRANSMISSION_WAIT_S + 3)
+
+    async def _play_quake(self, versions_file: Path, publish: Callable[[Delivery], None]) -> list[Delivery]:
+        start_time, deliveries = time.time(), []
+        # With different step counts, the quakes are separate warnings however close they are.
+        fields = {"clock_step_count": next(self._quake_numbers)}
+        for version in msgspec.json.decode(versions_file.read_bytes(), type=list[Version]):
+            await asyncio.sleep(start_time + version.issued_time - time.time())
+            fields |= version.estimate | {"origin_time": start_time + version.origin_time}
+            deliveries.append(
+                self.origin.network.issue_alert(
+                    str(round(start_time * 1e5)),
+                    age_s=version.issued_time,
+                    alarm_area=version.alarm_area,
+                    **fields,
+                )
+            )
+            publish(deliveries[-1])
+        return deliveries
+
+    def _judge_receipts(self, deliveries: list[Delivery], receipts: list[Receipts]) -> dict[str, float]:
+        """A delay runs from before the signing of the first version that alarms a page, to its own alarm."""
+        alerts, count = [delivery.certificate.alert for delivery in deliveries], self.options.count
+        due_times, alarm_times, first_times, last_times = np.full((4, count), np.inf)
+        for alert in reversed(alerts):
+            due_times[self._find_alarmed(alert.get_alarm_area())] = alert.issued_time
+        frame_count = 0
+        for (event_id, version, area), rows in itertools.chain(*(item.times.items() for item in receipts)):
+            if event_id == alerts[0].event_id:
+                indexes, times, frame_count = rows[:, 0].astype(int), rows[:, 1], frame_count + len(rows)
+                np.minimum.at(
+                    alarm_times, indexes, np.where(self._find_alarmed(area)[indexes], times, np.inf)
+                )
+                np.minimum.at(first_times, indexes, times)
+                np.minimum.at(last_times, indexes, times if version == alerts[-1].version else np.inf)
+        is_due = np.isfinite(due_times)
+        wrong_count = int((is_due != np.isfinite(alarm_times)).sum())
+        self.is_correct &= wrong_count == 0
+        delays_s = np.minimum(alarm_times[is_due] - due_times[is_due], PICK_AGE_S_MAX)
+        p50, p99, last = np.percentile(delays_s if is_due.any() else [0.0], [50, 99, 100]).round(2).tolist()
+        return {
+            "alarms": int(is_due.sum()),
+            "wrong": wrong_count,
+            "p50_s": p50,
+            "p99_s": p99,
+            "last_s": last,
+            "last_notice_s": round(first_times.max() - alerts[0].issued_time, 1),
+            "last_refresh_s": round(last_times.max() - alerts[-1].issued_time, 1),
+            "alerts_each": round(frame_count / count, 2),
+            "streams": sum(item.open_count for item in receipts),
+        }
+
+    def _find_alarmed(self, area: bytes) -> np.ndarray:
+        return compute_area_intensity(area, *self.positions.T) >= DEFAULT_ALARM_INTENSITY
+
+    def _describe_usage(self, usage: np.ndarray) -> dict[str, float]:
+        """The writes and `cpu_s` exclude what the heartbeats of an idle gateway take in the same time."""
+        added = _Usage(*(usage - usage[0] * self.idle_rates))
+        return {
+            "writes_each": round(added.write_count / self.options.count, 2),
+            "retransmits_each": round(usage[3] / self.options.count, 2),
+            "cpu_s": round(added.cpu_s, 2),
+            "total_cpu_s": round(usage[1], 2),
+        }
 
 
-async def _publish_versions(origin: Gateway, versions: Sequence[Version]) -> dict[str, float]:
-    start_time, publish_times = time.time(), {}
-    for version in versions:
-        await asyncio.sleep(start_time + version.issued_time - time.time())
-        fields = version.estimate | {"origin_time": start_time + version.origin_time}
-        delivery = origin.network.issue_alert(
-            str(round(start_time * 1000)), age_s=version.issued_time, **fields
-        )
-        origin.publish(delivery)
-        publish_times[encode_payload(delivery).decode()] = delivery.certificate.alert.issued_time
-    return publish_times
-
-
-def _compute_delays(result: Result, publish_times: dict[str, float]) -> np.ndarray:
-    """Return the times from the first version that alarms a subscriber to its receipt of any such version."""
-    due_times, alarm_times = np.full((2, len(result.positions)), np.inf)
-    for payload, publish_time in publish_times.items():
-        alert, receipt_times = msgspec.json.decode(payload), result.receipt_times.get(payload, {})
-        distances_km = compute_distance_km(
-            alert["latitude"], alert["longitude"], *np.transpose(result.positions)
-        )
-        profile_distances_km, *_, intensities = np.transpose(alert["profile"])
-        is_alarmed = np.interp(distances_km, profile_distances_km, intensities) >= DEFAULT_ALARM_INTENSITY
-        for index in np.flatnonzero(is_alarmed):
-            due_times[index] = min(due_times[index], publish_time)
-            alarm_times[index] = min(alarm_times[index], receipt_times.get(index, np.inf))
-    is_due = np.isfinite(due_times)
-    return alarm_times[is_due] - due_times[is_due]
+async def measure_alarms(options: SequenceOptions, servers: ServerOptions, path: NetworkPath) -> None:
+    """Exit with status 1 unless exactly the subscribers in the signed area were alarmed."""
+    run = _Run(options, servers, path)
+    if "nats" in options.stages:
+        await run.run_brokers()
+    if stages := [stage for stage in options.stages if stage != "nats"]:
+        async with contextlib.AsyncExitStack() as stack:
+            await run.start_gateways(stack)
+            for stage in stages:
+                await run.run_stage(stage)
+    if not run.is_correct:
+        raise SystemExit("at least one subscriber missed its alarm, or got one that was not due")

@@ -3,21 +3,22 @@
 import contextlib
 import getpass
 import math
+import signal
 import socket
 import subprocess
 import sys
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.fanout.rounds import Publish, encode_payload
 from benchmarks.fanout.subscribers import MQTT_CONNECT, NATS_CONNECT, TLS_HOST_NAME, Address, Credentials
 from quakemesh.formats.toml_file import write_toml
-from quakemesh.gateway.config import GatewayConfig, TlsConfig, UpstreamConfig
+from quakemesh.gateway.config import DomainConfig, GatewayConfig, PageConfig, TlsConfig, UpstreamConfig
 from quakemesh.mesh.effects import Delivery
 from support.gateway.network import Gateway, Network
 from support.ports import find_free_port
-from support.waiting import wait_for_port
+from support.waiting import wait_until
 
 _TLS_RECORD_OVERHEAD_BYTES = 22
 
@@ -42,7 +43,12 @@ class ServerOptions:
 
 @contextlib.asynccontextmanager
 async def start_chained_gateway(
-    upstream_url: str, network_key: str, options: ServerOptions, host: str, port: int
+    upstream_url: str,
+    network_key: str,
+    options: ServerOptions,
+    host: str,
+    port: int,
+    domains: Sequence[DomainConfig] = (),
 ) -> AsyncIterator[None]:
     """Run the real command. Its time includes verifying the alert."""
     certificate_file = options.write_certificate_file()
@@ -53,11 +59,12 @@ async def start_chained_gateway(
         tls=certificate_file and TlsConfig(certificate_file, certificate_file),
         worker_count=options.process_count,
         writes_per_s_max=options.writes_per_s_max,
+        page=PageConfig(domain=tuple(domains)),
     )
-    config_file = options.directory / "gateway.toml"
+    config_file = options.directory / f"gateway-{port}.toml"
     write_toml(config_file, config)
     with _run_process(options, sys.executable, "-m", "quakemesh", "gateway", "--config", config_file):
-        await wait_for_port(config.port)
+        await _wait_for_listener(host, port)
         yield
 
 
@@ -76,7 +83,9 @@ async def start_gateway(
 
 
 @contextlib.asynccontextmanager
-async def start_brokers(kind: str, options: ServerOptions) -> AsyncIterator[tuple[list[Address], Publish]]:
+async def start_brokers(
+    kind: str, options: ServerOptions, host: str = "127.0.0.1"
+) -> AsyncIterator[tuple[list[Address], Publish]]:
     """Independent brokers, each with its own publisher connection, so that no cluster hop slows them."""
 
     def publish_alert(delivery: Delivery) -> None:
@@ -90,13 +99,15 @@ async def start_brokers(kind: str, options: ServerOptions) -> AsyncIterator[tupl
         for _ in range(options.process_count):
             port = find_free_port()
             config_file = options.directory / f"{kind}-{port}.conf"
-            config_file.write_text(_build_broker_config(kind, port, certificate_file))
+            config_file.write_text(_build_broker_config(kind, host, port, certificate_file))
             stack.enter_context(
                 _run_process(options, "nats-server" if kind == "nats" else kind, "-c", config_file)
             )
-            await wait_for_port(port)
-            addresses.append(("127.0.0.1", port))
-            publishers.append(stack.enter_context(_connect_publisher(kind, port, options.credentials)))
+            await _wait_for_listener(host, port)
+            addresses.append((host, port))
+            publishers.append(
+                stack.enter_context(_connect_publisher(kind, (host, port), options.credentials))
+            )
         yield addresses, publish_alert
 
 
@@ -113,25 +124,33 @@ async def start_bare_servers(options: ServerOptions) -> AsyncIterator[tuple[list
             stack.enter_context(
                 _run_process(options, sys.executable, "-m", "benchmarks.fanout.bare_server", str(port))
             )
-            await wait_for_port(port)
+            await _wait_for_listener(host, port)
             publishers.append(stack.enter_context(socket.create_connection((host, port))))
             publishers[-1].sendall(b"\n")
         yield addresses, publish_alert
 
 
-def _build_broker_config(kind: str, port: int, certificate_file: Path | None) -> str:
+async def _wait_for_listener(host: str, port: int) -> None:
+    def is_listening() -> bool:
+        with socket.socket() as client:
+            return client.connect_ex((host, port)) == 0
+
+    await wait_until(is_listening)
+
+
+def _build_broker_config(kind: str, host: str, port: int, certificate_file: Path | None) -> str:
     if kind == "nats":
         tls = f'tls {{cert_file: "{certificate_file}", key_file: "{certificate_file}", timeout: 30}}\n'
-        config = f'listen: "127.0.0.1:{port}"\nping_interval: "1h"\n'
+        config = f'listen: "{host}:{port}"\nping_interval: "1h"\n'
     else:
         tls = f"certfile {certificate_file}\nkeyfile {certificate_file}\n"
         config = f"user {getpass.getuser()}\nallow_anonymous true\nset_tcp_nodelay true\nlog_type error\n"
-        config += f"listener {port} 127.0.0.1\n"
+        config += f"listener {port} {host}\n"
     return config + tls if certificate_file else config
 
 
-def _connect_publisher(kind: str, port: int, credentials: Credentials | None) -> socket.socket:
-    publisher = socket.create_connection(("127.0.0.1", port))
+def _connect_publisher(kind: str, address: Address, credentials: Credentials | None) -> socket.socket:
+    publisher = socket.create_connection(address)
     if kind == "nats":
         publisher.recv(4096)
     if credentials:
@@ -154,3 +173,4 @@ def _run_process(options: ServerOptions, *command: str | Path) -> Iterator[None]
             yield
         finally:
             process.terminate()
+            process.send_signal(signal.SIGCONT)

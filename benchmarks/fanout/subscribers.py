@@ -23,6 +23,7 @@ from typing import NamedTuple
 import msgspec
 import trustme
 
+from benchmarks.fanout.path import enter_namespace
 from quakemesh.gateway.worker import raise_open_file_limit
 from support.gateway.network import LATITUDE, LONGITUDE
 
@@ -56,9 +57,6 @@ class Result(msgspec.Struct):
 
     lost_stream_count: int
     latency_counts: dict[str, dict[int, int]]
-    positions: list[tuple[float, float]]
-    receipt_times: dict[str, dict[int, float]]
-    """By payload and index in `positions`. Both are empty unless the load `reports_receipts`."""
 
 
 class Credentials(msgspec.Struct):
@@ -86,7 +84,7 @@ class Load(msgspec.Struct):
     subscriber_count: int
     streams_per_subscriber: int
     credentials: Credentials | None
-    reports_receipts: bool = False
+    namespace: str | None = None
 
 
 class _Target(NamedTuple):
@@ -215,10 +213,7 @@ class Subscribers:
             latency_counts[payload.decode()] = dict(
                 Counter(round((value + clock_offset_s) * 1000) - published_ms for value in times.values())
             )
-        if not self._load.reports_receipts:
-            return Result(self._lost_stream_count, latency_counts, [], {})
-        receipts = {payload.decode(): times for payload, times in receipt_times.items()}
-        return Result(self._lost_stream_count, latency_counts, self._positions, receipts)
+        return Result(self._lost_stream_count, latency_counts)
 
 
 @contextlib.contextmanager
@@ -253,6 +248,8 @@ def collect_results(pipes: list[Connection], clock_offset_s: float = 0.0) -> lis
 
 
 def _run_client_process(load: Load, process_index: int, deadline: float, pipe: Connection) -> None:
+    if load.namespace is not None:
+        enter_namespace(load.namespace)
     gc.disable()  # A collection in a client would count as the server's latency.
     subscribers, start_time = Subscribers(load, process_index), time.time()
     subscribers.connect(deadline)
