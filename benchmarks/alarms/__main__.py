@@ -9,76 +9,82 @@ from typing import Annotated
 import numpy as np
 import typer
 
-from benchmarks.alarms.cases import FAMILIES, build_city_case, list_case_keys
-from benchmarks.alarms.fit import RuleTable
+from benchmarks.alarms.cases import FAMILIES
+from benchmarks.alarms.fit import EARLIER_RULE, RuleTable
 from benchmarks.alarms.mesh import run_mesh
 from benchmarks.alarms.noise import NOISE_OUTCOMES, count_noise_outcomes
-from benchmarks.alarms.recording import FIELD_RULES, load_recording
+from benchmarks.alarms.recording import load_recording
+from benchmarks.alarms.samples import build_sample_case, impair_nodes, list_case_keys
 from benchmarks.alarms.scoring import Residents, build_truth, find_alarm_times
+from benchmarks.alarms.stages import print_stages
 from quakemesh.replay.engine import replay_picks
-from quakemesh.seismology.alarm_field import DEFAULT_FIELD_RULE
 from quakemesh.seismology.alarm_rule import DEFAULT_RULE
+from quakemesh.seismology.alarm_score import DEFAULT_SCORE_RULE
 
 Sizes = Annotated[
-    list[str], typer.Option("--size", help="NODES:SEEDS, repeatable. Each seed has every family.")
+    list[str], typer.Option("--size", help="NODES:ROUNDS[:STEP], repeatable. Each round has every family.")
 ]
 Workers = Annotated[int, typer.Option("--workers")]
 Cache = Annotated[Path, typer.Option("--cache", help="A directory, valid for one picker and detector.")]
 
 app = typer.Typer()
+app.command("stages")(print_stages)
 
 
 def list_keys(split, sizes, families=tuple(FAMILIES)):
-    pairs = [map(int, size.split(":")) for size in sizes]
-    return [key for nodes, count in pairs for key in list_case_keys(split, [nodes], range(count), families)]
+    """Keys with one source are adjacent, so that one worker runs the picker on its traces."""
+    keys = []
+    for size in sizes:
+        node_count, *limits = map(int, size.split(":"))
+        keys += list_case_keys(split, node_count, range(*limits), families)
+    return sorted(keys, key=lambda key: (key.seed, key.family))
 
 
-def load_recordings(cache_directory, split, sizes, worker_count):
+def load_table(cache_directory, split, sizes, worker_count):
     cache_directory.mkdir(parents=True, exist_ok=True)
+    load, keys = partial(load_recording, cache_directory), list_keys(split, sizes)
     with ProcessPoolExecutor(worker_count) as executor:
-        return list(executor.map(partial(load_recording, cache_directory), list_keys(split, sizes)))
-
-
-def fit_variant(recordings, needless_weight, field_rule_index):
-    return RuleTable(recordings, field_rule_index).fit_rule(needless_weight)
+        return RuleTable(list(executor.map(load, keys, chunksize=8)))
 
 
 @app.command("fit")
-def fit_rule(sizes: Sizes, cache_directory: Cache, worker_count: Workers = 4, needless_weight: float = 1.0):
-    """Print the best rule for each reduction of the levels, with its cost."""
-    recordings = load_recordings(cache_directory, "train", sizes, worker_count)
-    with ProcessPoolExecutor(worker_count) as executor:
-        results = executor.map(partial(fit_variant, recordings, needless_weight), range(len(FIELD_RULES)))
-        for field_rule, (cost_s, rule) in zip(FIELD_RULES, results, strict=True):
-            print(f"{cost_s:.3f} s: {field_rule}, {rule}")
+def fit_rules(sizes: Sizes, cache_directory: Cache, worker_count: Workers = 4, needless_weight: float = 1.0):
+    """Print the best rules for the training cases, their cost and their alarms."""
+    table = load_table(cache_directory, "train", sizes, worker_count)
+    cost_s, *rules = table.fit_rules(worker_count, needless_weight)
+    print(f"{cost_s:.3f} s: {rules}\n\n{table.residents.format_table(table.find_alarm_times(*rules))}")
 
 
 @app.command("ablate")
 def print_ablations(sizes: Sizes, cache_directory: Cache, worker_count: Workers = 4):
     """Print the test cases' alarms with each part of the rule left out."""
-    recordings = load_recordings(cache_directory, "test", sizes, worker_count)
-    table = RuleTable(recordings, FIELD_RULES.index(DEFAULT_FIELD_RULE))
-    unsupported_rule = DEFAULT_RULE._replace(support_gain=1e9)
+    table = load_table(cache_directory, "test", sizes, worker_count)
+
+    def find_times(rule=DEFAULT_RULE, **score_fields):
+        return table.find_alarm_times(DEFAULT_SCORE_RULE._replace(**score_fields), rule)
+
     for name, times in {
-        "Both forecasts": table.find_alarm_times(DEFAULT_RULE),
-        "Only the shaking": table.find_shaking_times(DEFAULT_RULE),
-        "Only the source": table.find_source_times(DEFAULT_RULE),
-        "Both, without the limit by support": table.find_alarm_times(unsupported_rule),
-        "Only the source, without that limit": table.find_source_times(unsupported_rule),
+        "The whole rule": find_times(),
+        "No fall with the frequency": find_times(frequency_exponent=0.0),
+        "No fall with the duration": find_times(duration_exponent=0.0),
+        "No raise for growth": find_times(growth_exponent=0.0),
+        "No onset level": find_times(onset_gain=0.0),
+        "No measured level": find_times(measured_gain=0.0),
+        "No source": table.find_shaking_times(DEFAULT_SCORE_RULE, DEFAULT_RULE),
+        "No limit by support": find_times(DEFAULT_RULE._replace(support_gain=1e9)),
+        "The earlier rule": table.find_source_times(EARLIER_RULE),
     }.items():
         print(f"\n{name}: cost {table.compute_cost_s(times):.3f} s\n\n{table.residents.format_table(times)}")
 
 
-def measure_case(shard_count, key):
-    case, residents = build_city_case(*key)
+def measure_case(shard_count, late_share, dead_share, key):
+    case, residents = build_sample_case(key)
+    case = impair_nodes(case, late_share, dead_share)
     if shard_count:
         alerts, first_p_time, loads = run_mesh(case, shard_count)
     else:
-        alerts, first_p_time, loads = (
-            list(replay_picks(case.stations, case.picks)),
-            case.quakes[0].first_p_time,
-            {},
-        )
+        alerts = list(replay_picks(case.stations, case.picks))
+        first_p_time, loads = case.quakes[0].first_p_time, {}
     truth = build_truth(key, case, residents)
     return truth, find_alarm_times(truth, alerts, first_p_time), loads, len(alerts)
 
@@ -89,9 +95,12 @@ def measure_alarms(
     worker_count: Workers = 4,
     families: Annotated[list[str], typer.Option("--family", help="Repeatable.")] = tuple(FAMILIES),
     shard_count: Annotated[int, typer.Option("--mesh", help="Processes per virtual mesh; 0 replays.")] = 0,
+    late_share: Annotated[float, typer.Option(help="Of the nodes, which report 1 to 2 s late.")] = 0.0,
+    dead_share: Annotated[float, typer.Option(help="Of the nodes, whose reports end at their S wave.")] = 0.0,
 ):
     """Print the times from the first P wave to the version that alarms, and the late and needless alarms."""
-    keys, measure = list_keys("test", sizes, families), partial(measure_case, shard_count)
+    keys = list_keys("test", sizes, families)
+    measure = partial(measure_case, shard_count, late_share, dead_share)
     with ProcessPoolExecutor(worker_count) as executor:
         results = list(map(measure, keys) if shard_count > 1 else executor.map(measure, keys))
     print(

@@ -35,7 +35,7 @@ class _RecordingHost(MeteredHost):
         return effects
 
 
-def run_mesh(case, shard_count=1):
+def run_mesh(case, shard_count=1, duration_s=_DURATION_S):
     """Return the alerts, the time of the first P wave on their clock, and each role's busiest second."""
     keys = [
         SigningKey(hashlib.sha256(b"%d" % index).digest()) for index in range(len(case.city.stations) + 1)
@@ -46,13 +46,13 @@ def run_mesh(case, shard_count=1):
     ]
     roster = Roster(build_roster(keys[-1], members), bytes(keys[-1].verify_key))
     if shard_count == 1:
-        results = [_run_shard(case, roster, keys, [[None]], 0)]
+        results = [_run_shard(case, duration_s, roster, keys, [[None]], 0)]
     else:
         context = multiprocessing.get_context("fork")
         queues = [[context.Queue() for _ in range(shard_count)] for _ in range(shard_count)]
         output = context.Queue()
         for shard in range(shard_count):
-            run = partial(_run_shard, case, roster, keys, queues, shard)
+            run = partial(_run_shard, case, duration_s, roster, keys, queues, shard)
             context.Process(target=lambda run=run: output.put(run()), daemon=True).start()
         results = [output.get() for _ in range(shard_count)]
     alerts, loads, roles = {}, defaultdict(Counter), list_highest_roles(roster)
@@ -63,7 +63,7 @@ def run_mesh(case, shard_count=1):
     return list(alerts.values()), START_TIME + FIRST_P_S, dict(loads)
 
 
-def _run_shard(case, roster, keys, queues, shard):
+def _run_shard(case, duration_s, roster, keys, queues, shard):
     # A collection over all nodes' objects would be charged to the one node that it interrupts.
     gc.disable()
     member_shards = [roster.topology.get_cell(member) % len(queues) for member in range(len(roster))]
@@ -84,7 +84,7 @@ def _run_shard(case, roster, keys, queues, shard):
                 host.report_picker_output, replace(output, arrival_time=item.arrival_time + shift_s)
             )
             network.schedule_call(received_time - TRANSPORT_DELAY_S + shift_s, report)
-    network.run_windows(FIRST_P_S + _DURATION_S)
+    network.run_windows(FIRST_P_S + duration_s)
     gc.enable()
     return alerts, {member: _find_busiest_second(host.load) for member, host in hosts.items()}
 

@@ -7,7 +7,6 @@ import numpy as np
 from benchmarks.decision.cases import generate_cases
 from quakemesh.mesh.roles.shaking_monitor import ShakingMonitor
 from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, STRONG_AMPLITUDE_M_S2, ShakingField
-from quakemesh.seismology.alarm_rule import DEFAULT_RULE
 from quakemesh.seismology.quorum import select_quorum
 
 NOISE_OUTCOMES = ("Cases", "Widens a simultaneous quake", "Widens a recent quake", "Starts an event")
@@ -36,7 +35,7 @@ def _find_outcomes(case):
         peaks = field.find_peaks(now, PEAK_LEVEL_MIN)
         detection = monitor.review_field(field, [], [], now).detection
         has_quorum = detection is not None and select_quorum(case.stations, detection.observations)
-        is_alarming = any(DEFAULT_RULE.level_gain * peak.level >= STRONG_AMPLITUDE_M_S2 for peak in peaks)
+        is_alarming = any(peak.level >= STRONG_AMPLITUDE_M_S2 for peak in peaks)
         results = (is_alarming, any(peak.is_strong for peak in peaks), has_quorum)
         outcomes.update(name for name, result in zip(NOISE_OUTCOMES[1:], results, strict=True) if result)
     return outcomes

@@ -5,38 +5,46 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.alarms.cases import build_city_case
+from benchmarks.alarms.samples import build_sample_case
 from benchmarks.alarms.scoring import Truth, build_truth
-from quakemesh.protocol.topology import Topology
 from quakemesh.replay.engine import Replay
-from quakemesh.seismology.alarm_field import FieldRule, ShakingField
+from quakemesh.seismology.alarm_field import ShakingField, select_levels
 from quakemesh.seismology.alarm_rule import measure_support
-from quakemesh.seismology.types import LEVEL_MAX
+from quakemesh.seismology.alarm_score import DEFAULT_SCORE_RULE, get_level
+from quakemesh.seismology.geometry import compute_distance_km
 
-FIELD_RULES = (
-    FieldRule(24, 0.7, 0.5),
-    FieldRule(24, 0.7, 0.35),
-    FieldRule(24, 0.6, 0.5),
-    FieldRule(24, 0.8, 0.5),
-    FieldRule(36, 0.7, 0.5),
-)
+_STEP_TIMES_S = (*np.arange(0.4, 3.0, 0.05), *np.arange(3.0, 10.0, 0.15))
+# A neighborhood gets a row when one of its statistics has risen by this ratio, and is at least this high.
+_RISE_RATIO, _LEVEL_MIN = 1.1, 0.04
+_NEIGHBORHOOD_COUNT_MAX = 96
+# In a large network, the source adds little after this time, and its replay is slow.
+_LARGE_NODE_COUNT, _LOCAL_DURATION_S, _DISTANT_DURATION_S = 5000, 3.5, 6.0
 
-_LEVEL_MIN = 0.05
-_STEP_TIMES_S = (*np.arange(0.4, 3.0, 0.05), *np.arange(3.0, 10.0, 0.25))
-# In a whole city, a rupture has alarmed everyone by then, and further picks only cost time.
-_LARGE_NODE_COUNT, _LARGE_DURATION_S = 10_000, 6.5
+
+class FieldRecording(NamedTuple):
+    """A row of `records` has the number of its site's pick, and its level, peak, frequency and duration.
+
+    Row 0 stands for no record. Each *state* of a neighborhood has a time, the index of the neighborhood, its
+    measured level without the gain, the rank among its first picks, and those picks' latest records.
+    `distances_km` has a row for each neighborhood and a column for each resident.
+    """
+
+    records: np.ndarray
+    states: np.ndarray
+    first_records: np.ndarray
+    distances_km: np.ndarray
+    radii_km: np.ndarray
 
 
 class Recording(NamedTuple):
     """Times are seconds after the first P arrival.
 
-    A row of `sources` has a time, latitude, longitude, magnitude, its uncertainty, and a `Support`. For each
-    of `FIELD_RULES`, a row of `peaks` has a time, latitude, longitude, radius and level.
+    A row of `sources` has a time, latitude, longitude, magnitude, its uncertainty, a `Support` and a depth.
     """
 
     truth: Truth
     sources: np.ndarray
-    peaks: list[np.ndarray]
+    field: FieldRecording
 
 
 def load_recording(cache_directory, key):
@@ -47,17 +55,14 @@ def load_recording(cache_directory, key):
 
 
 def _record_case(key):
-    case, residents = build_city_case(*key)
-    start_time, picks = case.quakes[0].first_p_time, case.picks
-    if key[2] >= _LARGE_NODE_COUNT:
-        picks = [pick for pick in picks if pick.received_time < start_time + _LARGE_DURATION_S]
-    sources = np.array(_list_sources(case.stations, picks)).reshape(-1, 7)
+    case, residents = build_sample_case(key)
+    start_time, picks, truth = case.quakes[0].first_p_time, case.picks, build_truth(key, case, residents)
+    if key.node_count >= _LARGE_NODE_COUNT:
+        duration_s = _DISTANT_DURATION_S if key.family in ("outside", "real") else _LOCAL_DURATION_S
+        picks = [pick for pick in picks if pick.received_time < start_time + duration_s]
+    sources = np.array(_list_sources(case.stations, picks)).reshape(-1, 8)
     sources[:, 0] -= start_time
-    peaks = [np.array(rows).reshape(-1, 5) for rows in _list_peaks(case.stations, picks, start_time)]
-    for rows in peaks:
-        # Only a confirmed quake alarms.
-        rows[:, 0] = rows[:, 0].clip(min=sources[:, 0].min(initial=np.inf))
-    return Recording(build_truth(key, case, residents), sources, peaks)
+    return Recording(truth, sources, record_field(case.stations, case.picks, start_time, truth))
 
 
 def _list_sources(stations, picks):
@@ -69,7 +74,8 @@ def _list_sources(stations, picks):
         solution = solutions[-1]
         support = max(measure_support(stations, solution, item.observations) for item in detections.values())
         uncertainty = solution.magnitude_uncertainty
-        rows.append((now, solution.latitude, solution.longitude, solution.magnitude, uncertainty, *support))
+        position = solution.latitude, solution.longitude
+        rows.append((now, *position, solution.magnitude, uncertainty, *support, solution.depth_km))
 
     def record_detection(district, detection, evidence, now):
         add_detection(district, detection, evidence, now)
@@ -86,28 +92,47 @@ def _list_sources(stations, picks):
     return rows
 
 
-def _list_peaks(stations, picks, start_time):
-    topology = Topology(stations, np.arange(len(stations.site_index)))
-    nodes = np.array([pick.observation.node_index for pick in picks], dtype=int)
-    rule_rows = [[] for _ in FIELD_RULES]
-    for district in range(len(topology.district_cells)):
-        members = topology.get_covered_nodes(district)
-        pending = [picks[index] for index in np.flatnonzero(np.isin(nodes, members))[::-1]]
-        fields = {rule.site_count: ShakingField(stations, members, rule) for rule in FIELD_RULES}
-        known_peaks = [set() for _ in FIELD_RULES]
-        for elapsed_s in _STEP_TIMES_S:
-            while pending and pending[-1].received_time <= start_time + elapsed_s:
-                observation = pending.pop().observation
-                for field in fields.values():
-                    field.add_observation(observation)
-            for rule, rows, known in zip(FIELD_RULES, rule_rows, known_peaks, strict=True):
-                if len(topology.district_cells) > 1 and any(item[3] == LEVEL_MAX for item in known):
-                    continue
-                (field := fields[rule.site_count])._rule = rule
-                peaks = field.find_peaks(
-                    start_time + elapsed_s, _LEVEL_MIN, 2 if len(topology.district_cells) > 1 else 8
-                )
-                values = {(peak.latitude, peak.longitude, peak.radius_km, peak.level) for peak in peaks}
-                rows += ((elapsed_s, *item) for item in values - known)
-                known |= values
-    return rule_rows
+def record_field(stations, picks, start_time, truth):
+    """One field covers the network. Of many neighborhoods, it takes an even sample."""
+    field, pending = ShakingField(stations, np.arange(len(stations.site_index))), picks[::-1]
+    count, is_live = len(field._neighborhoods), field.find_live_sites()
+    rows = np.linspace(0, count - 1, min(count, _NEIGHBORHOOD_COUNT_MAX)).round().astype(int)
+    records, states, first_records = [(0, 0, 0, 0, 0)], [], []
+    site_records, highest = np.zeros(len(is_live), np.int32), np.full((3, len(rows)), _LEVEL_MIN)
+    for elapsed_s in _STEP_TIMES_S:
+        now = start_time + elapsed_s
+        while pending and pending[-1].received_time <= now:
+            item = pending.pop().observation
+            if (site := field.add_observation(item)) is not None:
+                number = field._pick_numbers.item(site)
+                if item.level:
+                    site_records[site] = len(records)
+                    values = get_level(item), item.peak_amplitude, item.frequency_hz, item.duration_s
+                    records.append((number, *values))
+                elif records[site_records.item(site)][0] != number:
+                    site_records[site] = 0
+        first_picks = field.select_first_picks(rows, is_live, now)
+        measured_levels = select_levels(field._measured_levels, field.select_strongest(rows, is_live, now))
+        measured_levels /= DEFAULT_SCORE_RULE.measured_gain
+        site_levels = field._reported_levels, np.minimum(field._reported_levels, field._amplitudes)
+        levels = np.array([measured_levels, *(select_levels(item, first_picks) for item in site_levels)])
+        indexes = np.flatnonzero((levels > _RISE_RATIO * highest).any(axis=0))
+        highest[:, indexes] = np.maximum(highest, levels)[:, indexes]
+        columns = (
+            np.full(len(indexes), elapsed_s),
+            indexes,
+            measured_levels[indexes],
+            first_picks.ranks[indexes],
+        )
+        states.append(np.column_stack(columns))
+        first_records.append(site_records[first_picks.sites[indexes]])
+    points = np.append(field._points, np.nan)[field._neighborhoods[rows]]
+    centers = np.nanmean(points, axis=1, keepdims=True)
+    center_degrees = field._projection.to_degrees(centers.real, centers.imag)
+    return FieldRecording(
+        np.array(records, np.float32),
+        np.concatenate(states).astype(np.float32),
+        np.concatenate(first_records),
+        compute_distance_km(*center_degrees, truth.latitudes, truth.longitudes).astype(np.float32),
+        np.nanmax(np.abs(points - centers), axis=1),
+    )

@@ -40,13 +40,16 @@ def build_truth(key, case, residents):
 
 def find_alarm_times(truth, alerts, first_p_time):
     """Return when the first version that alarms each resident was issued, or infinity."""
+    areas = ((item.issued_time, item.get_alarm_area()) for item in alerts if item.is_live(item.issued_time))
+    return find_area_times(truth, areas) - first_p_time
+
+
+def find_area_times(truth, timed_areas):
+    """Return the first time whose area alarms each resident, or infinity."""
     times = np.full(len(truth.latitudes), np.inf)
-    for alert in alerts:
-        if alert.is_live(alert.issued_time):
-            intensities = compute_area_intensity(alert.get_alarm_area(), truth.latitudes, truth.longitudes)
-            times[intensities >= ALARM_INTENSITY] = times[intensities >= ALARM_INTENSITY].clip(
-                max=alert.issued_time - first_p_time
-            )
+    for time, area in timed_areas:
+        is_alarmed = compute_area_intensity(area, truth.latitudes, truth.longitudes) >= ALARM_INTENSITY
+        times[is_alarmed] = times[is_alarmed].clip(max=time)
     return times
 
 
@@ -72,52 +75,47 @@ class Residents:
         )
         self._is_strong, self._is_weak = intensities >= STRONG_INTENSITY_MIN, intensities < WEAK_INTENSITY_MAX
         is_local = ~np.isin(families, ("real", "outside"))
-        self._groups = {
-            "M6+": is_local & (magnitudes >= 6),
+        groups = {
+            "M6+": is_local & (magnitudes >= 6) & (families != "impulsive-large"),
+            "M6+, impulsive": families == "impulsive-large",
             "M5 to M6": is_local & (magnitudes >= 5) & (magnitudes < 6),
             "M3.5 to M5": is_local & (magnitudes >= 3.5) & (magnitudes < 5),
             "M2.5 to M3.5": is_local & (magnitudes < 3.5),
             "outside": families == "outside",
             "real": families == "real",
         }
+        self._rows = {
+            (node_count, group): np.flatnonzero(rows)
+            for node_count in np.unique(self.node_counts).tolist()
+            for group, is_member in groups.items()
+            if (rows := is_member[:, 0] & (self.node_counts == node_count)).any()
+        }
 
-    def select_cases(self, group, node_count):
-        return self._groups[group][:, 0] & (self.node_counts == node_count)
+    def compute_strong_means(self, values):
+        """Return the mean of `values` over the strongly shaken residents, by node count and group."""
+        sums, counts = np.where(self._is_strong, values, 0).sum(axis=1), self._is_strong.sum(axis=1)
+        return {key: sums[rows].sum() / max(1, counts[rows].sum()) for key, rows in self._rows.items()}
 
-    def select_strong(self, times, rows):
-        """Return the alarm times and the S times of the strongly shaken residents."""
-        is_strong = self._is_strong[rows]
-        return times[rows][is_strong], self._s_times[rows][is_strong]
-
-    def compute_needless_shares(self, times, rows):
-        """Return the share of each case's residents that is alarmed below intensity III."""
-        return (np.isfinite(times[rows]) & self._is_weak[rows]).mean(axis=1)
+    def compute_rates(self, times):
+        """Return the shares of late and of needless alarms, by node count and group."""
+        late_shares, shares = self.compute_strong_means(times > self._s_times), self._find_needless(times)
+        return {key: (late_shares[key], shares[rows].mean()) for key, rows in self._rows.items()}
 
     def format_table(self, times):
         lines = [
             "| Nodes | Quakes | Cases | p50 / p90 / p99, s | Late or never | Needless | In the worst quake |",
             "|--:|---|--:|---|--:|--:|--:|",
         ]
-        for node_count in np.unique(self.node_counts):
-            for group in self._groups:
-                if not (rows := self.select_cases(group, node_count)).any():
-                    continue
-                (strong_times, s_times), delays, late = self.select_strong(times, rows), "", ""
-                if len(strong_times):
-                    quantiles = np.quantile(strong_times, (0.5, 0.9, 0.99), method="higher")
-                    delays, late = (
-                        "{:.2f} / {:.2f} / {:.2f}".format(*quantiles),
-                        f"{np.mean(strong_times > s_times):.1%}",
-                    )
-                shares = self.compute_needless_shares(times, rows)
-                cells = (
-                    node_count,
-                    group,
-                    rows.sum(),
-                    delays,
-                    late,
-                    f"{shares.mean():.1%}",
-                    f"{shares.max():.0%}",
-                )
-                lines.append(f"| {' | '.join(map(str, cells))} |")
+        shares = self._find_needless(times)
+        for key, (late_share, needless_share) in self.compute_rates(times).items():
+            rows, delays, late = self._rows[key], "", ""
+            if len(strong_times := times[rows][self._is_strong[rows]]):
+                quantiles = np.quantile(strong_times, (0.5, 0.9, 0.99), method="higher")
+                delays, late = "{:.2f} / {:.2f} / {:.2f}".format(*quantiles), f"{late_share:.1%}"
+            cells = (*key, len(rows), delays, late, f"{needless_share:.1%}", f"{shares[rows].max():.0%}")
+            lines.append(f"| {' | '.join(map(str, cells))} |")
         return "\n".join(lines)
+
+    def _find_needless(self, times):
+        """Return the share of each case's residents that is alarmed below intensity III."""
+        return (np.isfinite(times) & self._is_weak).mean(axis=1)

@@ -9,6 +9,7 @@ from quakemesh.replay.engine import ReceivedPick, replay_picks
 from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, ShakingField
 from quakemesh.seismology.alarm_rule import forecast_shaking_area
+from quakemesh.seismology.alarm_score import DEFAULT_SCORE_RULE
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import Observation, PhaseHint
 from tests.seismology.networks import ORIGIN_TIME, PROJECTION, build_stations, draw_stations, observe_wave
@@ -20,10 +21,25 @@ def build_field(stations):
     return ShakingField(stations, np.arange(len(stations.latitude)))
 
 
-def add_shaking(field, nodes, amplitude, time=ORIGIN_TIME, recent_share=1.0):
+def add_shaking(field, nodes, amplitude, time=ORIGIN_TIME, recent_share=1.0, frequency_hz=0.0):
     for node in nodes:
         recent = recent_share * amplitude
-        field.add_observation(Observation(int(node), time, amplitude, 0.9, 1.0, recent, level=amplitude / 2))
+        field.add_observation(
+            Observation(int(node), time, amplitude, 0.9, 1.0, recent, frequency_hz, level=amplitude / 2)
+        )
+
+
+def add_onsets(field, nodes, level, frequency_hz=6.0, duration_s=0.5):
+    """Add records of a P wave with a peak of 0.1 m/s², which growth has raised to `level`."""
+    for node in nodes:
+        field.add_observation(
+            Observation(int(node), ORIGIN_TIME, 0.1, 0.9, duration_s, 0.1, frequency_hz, level=level)
+        )
+
+
+def add_triggers(field, nodes):
+    for node in nodes:
+        field.add_observation(Observation(int(node), ORIGIN_TIME, 0.01, 0.9, frequency_hz=6.0))
 
 
 def find_peaks(field, elapsed_s=1.1):
@@ -133,5 +149,70 @@ def test_picks_without_updates_give_a_level_and_expire():
     field = build_field(draw_stations(8, 4.0))
     for node in range(8):
         field.add_observation(Observation(node, ORIGIN_TIME, 0.8, 0.9, phase_hint=PhaseHint.UNKNOWN))
-    assert find_peaks(field)[0].level == 0.8
+    assert find_peaks(field)[0].level == 0.8 * DEFAULT_SCORE_RULE.measured_gain
     assert find_peaks(field, 30.1) == []
+
+
+@pytest.mark.parametrize(("node_count", "side_km"), NETWORKS[1:2] + NETWORKS[3:])
+def test_nodes_that_report_late_do_not_lower_the_onset_level(node_count, side_km):
+    field, nodes = build_field(draw_stations(node_count, side_km)), np.arange(node_count)
+    add_onsets(field, nodes[nodes % 3 > 0], 2.0)
+    expected_level = find_peaks(field, 0.6)[0].level
+    add_triggers(field, nodes[nodes % 3 == 0])
+    assert find_peaks(field, 1.6)[0].level == expected_level > 1
+
+
+def test_reports_in_flight_do_not_lower_the_level_of_the_first_picks():
+    field, nodes = build_field(draw_stations(2400, 9.5)), np.arange(2400)
+    add_triggers(field, nodes)
+    add_onsets(field, nodes[:700], 2.0)
+    assert find_peaks(field, 0.8)[0].level > 1
+
+
+def test_few_high_levels_among_the_first_picks_raise_no_onset_level():
+    field, nodes = build_field(draw_stations(30, 2.0)), np.arange(30)
+    add_triggers(field, nodes)
+    add_onsets(field, nodes[::2], 2.0)
+    assert find_peaks(field, 0.8) == []
+
+
+@pytest.mark.parametrize(("node_count", "side_km", "is_noticed"), [(2400, 9.5, False), (30, 2.0, True)])
+def test_survivors_of_the_s_wave_raise_the_level(node_count, side_km, is_noticed):
+    """Nine survivors of a pilot could be stolen keys, so they count only once the others are offline."""
+    field, nodes = build_field(draw_stations(node_count, side_km)), np.arange(node_count)
+    add_shaking(field, nodes, 0.2)
+    add_shaking(field, nodes[nodes % 10 < 3], 3.0)
+    if is_noticed:
+        assert all(peak.level < 0.2 for peak in find_peaks(field, 4.0))
+        field.set_live(nodes, nodes % 10 < 3)
+    assert find_peaks(field, 4.0)[0].level > 1.5
+
+
+def test_stolen_keys_that_go_offline_still_count_toward_the_majority():
+    field = build_field(draw_stations(24, 2.0))
+    add_shaking(field, range(10), 5.0)
+    field.set_live(np.arange(10), np.zeros(10, bool))
+    assert find_peaks(field) == find_peaks(field, 5.0) == []
+
+
+@pytest.mark.parametrize(
+    ("amplitude", "frequency_hz", "is_strong"), [(0.3, 5.0, True), (0.3, 15.0, False), (0.44, 25.0, True)]
+)
+def test_high_frequency_shaking_is_strong_only_near_intensity_4_5(amplitude, frequency_hz, is_strong):
+    add_shaking(field := build_field(draw_stations(30, 2.0)), range(30), amplitude, frequency_hz=frequency_hz)
+    assert [peak.is_strong for peak in find_peaks(field)] == [is_strong]
+
+
+def test_burst_at_a_fifth_of_the_sites_is_not_strong():
+    field = build_field(draw_stations(90, 2.0))
+    add_shaking(field, range(18), 1.0)
+    assert [peak.is_strong for peak in find_peaks(field)] == [False]
+
+
+@pytest.mark.parametrize("options", [{"frequency_hz": 12.0}, {"duration_s": 2.0}])
+def test_fast_or_late_growth_forecasts_less(options):
+    levels = []
+    for field_options in ({}, options):
+        add_onsets(field := build_field(draw_stations(30, 2.0)), range(30), 1.0, **field_options)
+        levels.append(find_peaks(field, 2.1)[0].level)
+    assert levels[1] < 0.7 * levels[0]

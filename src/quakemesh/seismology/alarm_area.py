@@ -11,6 +11,7 @@ import itertools
 import math
 import struct
 from collections.abc import Mapping
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -29,6 +30,8 @@ SIGNED_ZONE_COUNT_MAX = 8
 _ZONE = struct.Struct(f">hh{len(ZONE_DISTANCES_KM)}s")
 ZONE_BYTES = _ZONE.size
 _CODE_MIN, _CODE_MAX = round(INTENSITY_MIN / INTENSITY_STEP), round(INTENSITY_MAX / INTENSITY_STEP)
+_CLIPPED_CODES = bytes(min(max(code, _CODE_MIN), _CODE_MAX) for code in range(256))
+_CACHED_AREA_COUNT = 32
 
 _Center = tuple[int, int]
 
@@ -44,16 +47,17 @@ def build_zone(latitude: float, longitude: float, intensities: ArrayLike) -> Ala
 
 def is_valid_area(area: bytes) -> bool:
     """Return whether `area` is in the canonical form that the functions of this module produce."""
-    return (
-        len(area) % ZONE_BYTES == 0
-        and merge_areas(area) == area
-        and all(abs(latitude) <= 90 and abs(longitude) <= 180 for latitude, longitude, _ in list_zones(area))
-    )
+    if len(area) % ZONE_BYTES or merge_areas(area) != area:
+        return False
+    positions = map(_get_position, _split_area(area))
+    return all(abs(latitude) <= 90 and abs(longitude) <= 180 for latitude, longitude in positions)
 
 
-def list_zones(area: AlarmArea) -> list[tuple[float, float, FloatArray]]:
-    """Return the latitude, longitude and intensities of each zone."""
-    return [(*_get_position(center), codes * INTENSITY_STEP) for center, codes in _decode_area(area).items()]
+@lru_cache(maxsize=_CACHED_AREA_COUNT)
+def list_zones(area: AlarmArea) -> tuple[tuple[float, float, FloatArray], ...]:
+    """Return the latitude, longitude and intensities of each zone. Callers share the arrays."""
+    zones = _decode_area(area).items()
+    return tuple((*_get_position(center), codes * INTENSITY_STEP) for center, codes in zones)
 
 
 def compute_area_intensity(
@@ -69,7 +73,7 @@ def compute_area_intensity(
 
 def merge_areas(*areas: AlarmArea) -> AlarmArea:
     """Return an area that covers all `areas`. The operation is commutative, associative and idempotent."""
-    return _encode_area(_decode_area(b"".join(areas)))
+    return _join_zones(_split_area(b"".join(areas)))
 
 
 def limit_area(area: AlarmArea, zone_count_max: int = SIGNED_ZONE_COUNT_MAX) -> AlarmArea:
@@ -117,16 +121,29 @@ def _get_position(center: _Center) -> tuple[float, float]:
     return center[0] * CENTER_STEP_DEGREES, center[1] * CENTER_STEP_DEGREES
 
 
-def _decode_area(area: AlarmArea) -> dict[_Center, FloatArray]:
-    zones: dict[_Center, FloatArray] = {}
-    for latitude_code, longitude_code, content in _ZONE.iter_unpack(area):
-        center, codes = (latitude_code, longitude_code), np.frombuffer(content, np.uint8).astype(np.float64)
-        zones[center] = np.maximum(zones[center], codes) if center in zones else codes
+def _split_area(area: AlarmArea) -> dict[_Center, bytes]:
+    """Every member merges every version, which is several times faster on bytes than on arrays."""
+    zones: dict[_Center, bytes] = {}
+    for latitude_code, longitude_code, codes in _ZONE.iter_unpack(area):
+        center = latitude_code, longitude_code
+        zones[center] = bytes(map(max, zones[center], codes)) if center in zones else codes
     return zones
 
 
+def _join_zones(zones: Mapping[_Center, bytes]) -> AlarmArea:
+    parts = []
+    for center in sorted(zones):
+        maxima: list[int] = list(itertools.accumulate(reversed(zones[center]), max))
+        parts.append(_ZONE.pack(*center, bytes(maxima[::-1]).translate(_CLIPPED_CODES)))
+    return b"".join(parts)
+
+
+def _decode_area(area: AlarmArea) -> dict[_Center, FloatArray]:
+    zones = _split_area(area).items()
+    return {center: np.frombuffer(codes, np.uint8).astype(np.float64) for center, codes in zones}
+
+
 def _encode_area(zones: Mapping[_Center, FloatArray]) -> AlarmArea:
-    return b"".join(
-        _ZONE.pack(*center, _normalize_codes(zones[center]).astype(np.uint8).tobytes())
-        for center in sorted(zones)
+    return _join_zones(
+        {center: codes.clip(0, _CODE_MAX).astype(np.uint8).tobytes() for center, codes in zones.items()}
     )

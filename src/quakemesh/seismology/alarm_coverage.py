@@ -2,10 +2,9 @@
 
 import math
 from enum import IntEnum
-from functools import lru_cache
 
 import numpy as np
-from cachetools import LRUCache
+from cachetools import FIFOCache, LRUCache
 
 from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, AlarmArea, compute_area_intensity, list_zones
 from quakemesh.seismology.alarm_field import ALARM_INTENSITY, STRONG_AMPLITUDE_M_S2
@@ -16,11 +15,10 @@ from quakemesh.seismology.types import FloatArray, StationTable
 _SAMPLE_COUNT = 512
 _URGENT_SAMPLE_SHARE = 0.01
 _CACHED_AREA_COUNT = 4
+_CACHED_GAIN_COUNT = 256
 _INTENSITY_RISE_MIN = 0.5
 _FELT_INTENSITY = 2.0
 _NODE_RADIUS_KM = 3.0
-
-_list_zones = lru_cache(maxsize=32)(list_zones)
 
 
 class Gain(IntEnum):
@@ -41,22 +39,15 @@ class AlarmCoverage:
         self._positions = positions[:, positions.any(axis=0)]
         self._rank = max(1, math.ceil(_URGENT_SAMPLE_SHARE * self._positions.shape[1]))
         self._unalarmed_positions: LRUCache[AlarmArea, FloatArray] = LRUCache(_CACHED_AREA_COUNT)
+        self._gains: FIFOCache[tuple[AlarmArea, AlarmArea, float | None], Gain] = FIFOCache(
+            _CACHED_GAIN_COUNT
+        )
 
     def measure_gain(self, area: AlarmArea, zone: AlarmArea, radius_km: float | None = None) -> Gain:
         """Return what `zone` adds to `area`. Residents also live within `radius_km` of its center."""
-        ((latitude, longitude, intensities),) = _list_zones(zone)
-        bounds = _compute_intensity_bounds(area, latitude, longitude)
-        if intensities[0] >= ALARM_INTENSITY:
-            reach_km = float(np.interp(-ALARM_INTENSITY, -intensities, ZONE_DISTANCES_KM))
-            if reach_km > self._measure_gap_km(area, latitude, longitude):
-                return Gain.WIDENS
-            if radius_km is not None and (
-                _compute_intensity_bounds(area, latitude, longitude, min(reach_km, radius_km))
-                < ALARM_INTENSITY - 1e-6
-            ):
-                return Gain.WIDENS
-        is_raised = intensities >= np.maximum(bounds + _INTENSITY_RISE_MIN, _FELT_INTENSITY)
-        return Gain.RAISES if is_raised.any() else Gain.NONE
+        if (key := (area, zone, radius_km)) not in self._gains:
+            self._gains[key] = self._compute_gain(area, zone, radius_km)
+        return self._gains[key]
 
     def find_urgent_level(self, area: AlarmArea, latitude: float, longitude: float) -> float:
         """Return the lowest level with which the neighborhood of a position would widen `area`."""
@@ -71,6 +62,21 @@ class AlarmCoverage:
 
     def is_network_alarmed(self, area: AlarmArea) -> bool:
         return len(self._find_unalarmed_positions(area)[0]) < self._rank
+
+    def _compute_gain(self, area: AlarmArea, zone: AlarmArea, radius_km: float | None) -> Gain:
+        ((latitude, longitude, intensities),) = list_zones(zone)
+        bounds = _compute_intensity_bounds(area, latitude, longitude)
+        if intensities[0] >= ALARM_INTENSITY:
+            reach_km = float(np.interp(-ALARM_INTENSITY, -intensities, ZONE_DISTANCES_KM))
+            if reach_km > self._measure_gap_km(area, latitude, longitude):
+                return Gain.WIDENS
+            if radius_km is not None and (
+                _compute_intensity_bounds(area, latitude, longitude, min(reach_km, radius_km))
+                < ALARM_INTENSITY - 1e-6
+            ):
+                return Gain.WIDENS
+        is_raised = intensities >= np.maximum(bounds + _INTENSITY_RISE_MIN, _FELT_INTENSITY)
+        return Gain.RAISES if is_raised.any() else Gain.NONE
 
     def _find_unalarmed_positions(self, area: AlarmArea) -> FloatArray:
         if area not in self._unalarmed_positions:
@@ -91,7 +97,7 @@ def _compute_intensity_bounds(
 ) -> FloatArray:
     """Return an intensity that `area` has throughout each circle of `radii_km` around a position."""
     bounds = np.zeros(np.shape(radii_km))
-    for zone_latitude, zone_longitude, intensities in _list_zones(area):
+    for zone_latitude, zone_longitude, intensities in list_zones(area):
         offset_km = compute_distance_km(latitude, longitude, zone_latitude, zone_longitude)
         bounds = np.maximum(bounds, np.interp(radii_km + offset_km, ZONE_DISTANCES_KM, intensities))
     return bounds

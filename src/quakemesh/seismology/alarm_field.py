@@ -1,9 +1,9 @@
-"""The observed shaking of one district: the level that most sites of each neighborhood have reached.
+"""The observed shaking of one district: the horizontal peak that each neighborhood's sites forecast.
 
 A neighborhood is the nearest sites around a point, or in a dense network a sample of all sites within a few
-kilometers. Its level is a low quantile over the sites that have picked, and must be reached by a minimum
-number of them. One bus, one wrong gain or position, or the threat model's stolen keys therefore cannot raise
-it.
+kilometers. Its level is the higher of two order statistics: of the onset scores of its first picks, and of
+the measured peaks of all its sites. Each needs more sites than one bus, one wrong gain or position, or the
+threat model's stolen keys can supply. Neither waits for a site whose reports are late or have ended.
 """
 
 import math
@@ -11,9 +11,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from cachetools import FIFOCache
+from cachetools import FIFOCache, LRUCache
 
 from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity
+from quakemesh.seismology.alarm_score import compute_site_levels, get_level
 from quakemesh.seismology.classification.gates import FORGED_NODE_COUNT_MAX
 from quakemesh.seismology.geometry import LocalProjection, compute_distance_km, compute_median
 from quakemesh.seismology.quorum import QUORUM_DISTANCE_KM_MAX, QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
@@ -21,9 +22,9 @@ from quakemesh.seismology.types import (
     LEVEL_MAX,
     PICK_AGE_S_MAX,
     BoolArray,
+    FloatArray,
     IndexArray,
     Observation,
-    PhaseHint,
     ShakingPeak,
     StationTable,
 )
@@ -31,49 +32,46 @@ from quakemesh.seismology.types import (
 ALARM_INTENSITY, STRONG_AMPLITUDE_M_S2 = 4.0, 0.27
 """The default threshold of an alarm, and the horizontal peak that it stands for."""
 
-PEAK_LEVEL_MIN = 0.09
-"""Most sites of a neighborhood exceed this level when their median reaches `STRONG_AMPLITUDE_M_S2`."""
+PEAK_LEVEL_MIN = 0.12
+"""A neighborhood with strong shaking always exceeds this level."""
+
+QUAKE_FREQUENCY_HZ_MAX = 8.0
+"""Strong records have a median of 4 to 7 Hz. Thunder, buses, machines and sirens are mostly faster."""
 
 _ANCHOR_SPACING_KM = 2.0
 _ANCHOR_COUNT_MAX = 256
-_SITE_COUNT_MAX = 96
+_SITE_COUNT, _SITE_COUNT_MAX = 24, 96
 _RADIUS_KM_MIN, _RADIUS_KM_MAX = 2.5, 10.0
 _NEARBY_RADIUS_KM = 2 * QUORUM_DISTANCE_KM_MAX
 _HONEST_SITE_COUNT = FORGED_NODE_COUNT_MAX + 1
-# The picks of a new wave are judged apart, so that the weak ones of a foreshock do not dilute them.
-_WAVE_DURATION_S = 3.0
+# The first picks have the longest records. Taking them in order of receipt leaves out the late nodes.
+_FIRST_PICK_COUNT, _FIRST_PICK_SHARE = 2 * _HONEST_SITE_COUNT - 1, 2 / 3
+WAVE_DURATION_S = 3.0
+# The survivors of an S wave that cuts the power of 70% of the sites still make up this share.
+MEASURED_SITE_SHARE = 0.25
+_ONSET_SITE_SHARE = 0.7
 # Thunder, a sonic boom and an electrical glitch can all be strong, but not for this long.
 _SUSTAINED_DURATION_S = 1.0
 _SUSTAINED_AMPLITUDE_M_S2 = STRONG_AMPLITUDE_M_S2 / 2
+# Faster shaking is strong from just below intensity 4.5. A near quake can have 20 Hz, so there is no limit.
+_HIGH_FREQUENCY_AMPLITUDE_M_S2 = 0.4
 _EVIDENCE_LEVEL_MIN = 0.04
 _EVIDENCE_COUNT_MAX = 256
+_CACHED_AREA_COUNT = 4
 
 
-class FieldRule(NamedTuple):
-    """A level needs `site_share` of the sites whose pick is `ready_s` old, among the `site_count` nearest."""
+class Selection(NamedTuple):
+    """For some neighborhoods, rows of `sites`, and how many of those must reach a level."""
 
-    site_count: int = 24
-    site_share: float = 0.7
-    ready_s: float = 0.5
-
-
-DEFAULT_FIELD_RULE = FieldRule()
-
-
-def get_level(observation: Observation) -> float:
-    """Without a reported level, as in a plain picks file, the peak stands in for it."""
-    is_horizontal = observation.level > 0 or observation.phase_hint is PhaseHint.S
-    return min(max(observation.level, observation.peak_amplitude / (2 if is_horizontal else 1)), LEVEL_MAX)
+    sites: IndexArray
+    ranks: IndexArray
 
 
 class ShakingField:
     """Keeps the latest pick of each site of `node_indexes`."""
 
-    def __init__(
-        self, stations: StationTable, node_indexes: IndexArray, rule: FieldRule = DEFAULT_FIELD_RULE
-    ) -> None:
+    def __init__(self, stations: StationTable, node_indexes: IndexArray) -> None:
         self._stations = stations
-        self._rule = rule
         self._nodes = np.sort(node_indexes)
         _, first_rows, self._node_sites = np.unique(
             stations.site_index[self._nodes], return_index=True, return_inverse=True
@@ -88,33 +86,40 @@ class ShakingField:
         self._is_node_late = ~self._is_node_live
         # The last element of each site array pads the neighborhoods, and never picks.
         self._arrival_times = np.full(len(site_nodes) + 1, -math.inf)
-        self._levels, self._amplitudes, self._sustained_amplitudes = np.zeros((3, len(site_nodes) + 1))
-        self._has_onset = np.zeros(len(site_nodes) + 1, np.bool_)
+        self._values = np.zeros((4, len(site_nodes) + 1))
+        self._onset_levels, self._measured_levels, self._amplitudes, self._reported_levels = self._values
+        self._has_onset, self._is_strong = np.zeros((2, len(site_nodes) + 1), np.bool_)
+        self._pick_numbers = np.zeros(len(site_nodes) + 1, np.int64)
+        self._pick_count = 0
         self.has_updates = False
         """Without them, as in a plain picks file, nothing shows how long shaking lasts."""
-        self._neighborhoods = _build_neighborhoods(self._points, rule.site_count)
+        self._neighborhoods = _build_neighborhoods(self._points)
+        self._anchors = self._points[self._neighborhoods[:, 0]]
+        self._unalarmed_anchors: LRUCache[AlarmArea, BoolArray] = LRUCache(_CACHED_AREA_COUNT)
         self._observations: FIFOCache[tuple[int, float], Observation] = FIFOCache(_EVIDENCE_COUNT_MAX)
 
-    def add_observation(self, observation: Observation) -> None:
+    def add_observation(self, observation: Observation) -> int | None:
+        """Return the index of the site whose latest pick `observation` belongs to, if any."""
         row = self._nodes.searchsorted(observation.node_index)
-        if row == len(self._nodes) or self._nodes[row] != observation.node_index:
-            return
-        site, level = self._node_sites[row], get_level(observation)
+        if row == len(self._nodes) or self._nodes.item(row) != observation.node_index:
+            return None
+        site: int = self._node_sites.item(row)
         self.has_updates |= bool(observation.duration_s or observation.frequency_hz)
-        if level >= _EVIDENCE_LEVEL_MIN:
-            self._observations[observation.node_index, observation.arrival_time] = observation
-        interval_s = observation.arrival_time - self._arrival_times[site]
+        interval_s = observation.arrival_time - self._arrival_times.item(site)
         if interval_s > _SUSTAINED_DURATION_S:
             self._arrival_times[site], self._has_onset[site] = observation.arrival_time, observation.has_onset
-            self._levels[site] = self._amplitudes[site] = self._sustained_amplitudes[site] = 0.0
-        elif not interval_s >= -_SUSTAINED_DURATION_S:
-            return
-        self._levels[site] = max(self._levels[site], level)
-        self._amplitudes[site] = max(self._amplitudes[site], observation.peak_amplitude)
-        if observation.duration_s >= _SUSTAINED_DURATION_S and (
-            observation.recent_amplitude >= _SUSTAINED_AMPLITUDE_M_S2
-        ):
-            self._sustained_amplitudes[site] = self._amplitudes[site]
+            self._pick_count += 1
+            self._pick_numbers[site], self._values[:, site], self._is_strong[site] = self._pick_count, 0, 0
+        if (level := get_level(observation)) >= _EVIDENCE_LEVEL_MIN:
+            self._observations[observation.node_index, observation.arrival_time] = observation
+        if not interval_s >= -_SUSTAINED_DURATION_S:
+            return None
+        if level:
+            values = (*compute_site_levels(observation), observation.peak_amplitude, level)
+            self._values[:, site] = tuple(map(max, values, self._values[:, site].tolist()))
+        if self._amplitudes.item(site) >= STRONG_AMPLITUDE_M_S2 and not self._is_strong.item(site):
+            self._is_strong[site] = self._is_sustained(observation, self._amplitudes.item(site))
+        return site
 
     def set_live(self, node_indexes: IndexArray, is_live: BoolArray) -> None:
         self._is_node_live[self._nodes.searchsorted(node_indexes)] = is_live
@@ -122,7 +127,8 @@ class ShakingField:
     def set_late(self, node_indexes: IndexArray, late_nodes: set[int]) -> None:
         """Record which of `node_indexes` work but pick late. They count toward the size of a majority."""
         if late_nodes or self._is_node_late.any():
-            self._is_node_late[self._nodes.searchsorted(node_indexes)] = np.isin(node_indexes, [*late_nodes])
+            is_late = [node in late_nodes for node in node_indexes.tolist()]
+            self._is_node_late[self._nodes.searchsorted(node_indexes)] = is_late
 
     def find_peaks(
         self, now: float, level_min: float, count_max: int = 16, areas: Sequence[AlarmArea] = ()
@@ -134,46 +140,60 @@ class ShakingField:
         ages_s = now - self._arrival_times
         # A time in the future remains from before a step of the clocks, and would block the site's next
         # picks.
-        self._arrival_times[ages_s < -_WAVE_DURATION_S] = -math.inf
-        is_ready = (ages_s >= self._rule.ready_s) & (ages_s < PICK_AGE_S_MAX)
-        if np.count_nonzero(is_ready & (self._levels >= level_min)) < QUORUM_SITE_COUNT:
+        self._arrival_times[ages_s < -WAVE_DURATION_S] = -math.inf
+        has_pick = (ages_s >= -WAVE_DURATION_S) & (ages_s < PICK_AGE_S_MAX)
+        is_high = has_pick & (self._values[:2].max(axis=0) >= level_min)
+        if np.count_nonzero(is_high) < QUORUM_SITE_COUNT:
             return []
-        is_live = is_ready | (
-            np.bincount(self._node_sites, self._is_node_live | self._is_node_late, len(is_ready)) > 0
-        )
-        ranks_min = _count_required_sites(is_live[self._neighborhoods].sum(axis=1))
-        windows = np.array([is_ready, is_ready & (ages_s < _WAVE_DURATION_S)])
-        is_counted = windows[:, self._neighborhoods]
-        ranks = np.maximum(ranks_min, np.ceil(self._rule.site_share * is_counted.sum(axis=2)).astype(int))
-        ordered = np.sort(is_counted * self._levels[self._neighborhoods])
-        levels = np.take_along_axis(ordered, -ranks[..., None], axis=2)[..., 0]
-        best_windows, best_levels = levels.argmax(axis=0), levels.max(axis=0)
-        anchors, priorities = (
-            self._points[self._neighborhoods[:, 0]],
-            best_levels * (best_levels >= level_min),
-        )
-        is_highest, is_candidate = np.arange(len(anchors)) == priorities.argmax(), priorities > 0
+        is_live = self.find_live_sites()
+        live_counts = is_live[self._neighborhoods].sum(axis=1)
+        rows = np.flatnonzero(is_high[self._neighborhoods].sum(axis=1) >= _count_required_sites(live_counts))
+        if not len(rows):
+            return []
+        site_levels = self._onset_levels, has_pick * self._measured_levels
+        selections = self.select_first_picks(rows, is_live, now), self.select_strongest(rows, is_live, now)
+        levels = np.array(list(map(select_levels, site_levels, selections)))
+        best_indexes, best_levels, anchors = levels.argmax(axis=0), levels.max(axis=0), self._anchors[rows]
+        priorities = best_levels.clip(max=LEVEL_MAX) * (best_levels >= level_min)
+        is_highest, is_candidate = np.arange(len(rows)) == best_levels.argmax(), priorities > 0
         for area in areas if is_candidate.any() else ():
-            intensities = compute_area_intensity(
-                area, *self._projection.to_degrees(anchors.real, anchors.imag)
-            )
-            priorities += LEVEL_MAX * (is_candidate & (is_highest | (intensities < ALARM_INTENSITY)))
+            priorities += LEVEL_MAX * (is_candidate & (is_highest | self._find_unalarmed(area)[rows]))
         peaks: list[ShakingPeak] = []
-        while len(peaks) < count_max and priorities[row := priorities.argmax()]:
-            window, sites = best_windows[row], self._neighborhoods[row]
-            live_sites, counted_sites = sites[is_live[sites]], sites[is_counted[window, row]]
-            level, rank = best_levels.item(row), ranks.item(window, row)
-            peaks.append(self._build_peak(live_sites, counted_sites, level, rank, is_live, is_ready))
-            offsets_km = np.abs(anchors - self._points[live_sites].mean())
-            priorities[offsets_km <= peaks[-1].radius_km + _ANCHOR_SPACING_KM / 2] = priorities[row] = 0.0
+        while len(peaks) < count_max and priorities[index := priorities.argmax()]:
+            best, level = best_indexes[index], best_levels.item(index)
+            sites, selected = self._neighborhoods[rows[index]], selections[best].sites[index]
+            deciding_sites = selected[site_levels[best][selected] >= level]
+            peak, center = self._build_peak(sites, deciding_sites, min(level, LEVEL_MAX), is_live, now)
+            peaks.append(peak)
+            priorities[np.abs(anchors - center) <= peak.radius_km + _ANCHOR_SPACING_KM / 2] = 0.0
+            priorities[index] = 0.0
         return peaks
 
-    def find_ready_time(self, now: float, level_min: float) -> float:
-        """Return when the latest picks of at least `level_min` begin to count, unless updates follow."""
-        ready_time = (
-            self._arrival_times[self._levels >= level_min].max(initial=-math.inf) + self._rule.ready_s
+    def find_live_sites(self) -> BoolArray:
+        is_working = self._is_node_live | self._is_node_late
+        return np.bincount(self._node_sites, is_working, len(self._arrival_times)) > 0
+
+    def select_first_picks(self, rows: IndexArray, is_live: BoolArray, now: float) -> Selection:
+        """Return the first picks of the latest wave in the neighborhoods `rows`, padded with no site."""
+        sites, is_recent = self._neighborhoods[rows], np.abs(now - self._arrival_times) < WAVE_DURATION_S
+        numbers = np.where(is_recent, self._pick_numbers, self._pick_count + 1)[sites]
+        first_sites = np.take_along_axis(sites, numbers.argsort()[:, :_FIRST_PICK_COUNT], axis=1)
+        is_counted = is_recent[first_sites]
+        ranks = np.maximum(
+            _count_required_sites((is_live | is_recent)[sites].sum(axis=1)),
+            np.ceil(_FIRST_PICK_SHARE * is_counted.sum(axis=1)).astype(int),
         )
-        return float(ready_time) + 0.001 if ready_time > now and not self.has_updates else math.inf
+        return Selection(np.where(is_counted, first_sites, len(self._points)), ranks)
+
+    def select_strongest(self, rows: IndexArray, is_live: BoolArray, now: float) -> Selection:
+        """Return the sites of the neighborhoods `rows`. An offline site counts only for its own level."""
+        levels = self._measured_levels * (now - self._arrival_times < PICK_AGE_S_MAX)
+        sites = self._neighborhoods[rows]
+        sites = np.take_along_axis(sites, (-levels[sites]).argsort(), axis=1)
+        is_offline = ~is_live[sites]
+        counts = (~is_offline).sum(axis=1, keepdims=True) + is_offline.cumsum(axis=1)
+        is_enough = np.arange(1, sites.shape[1] + 1) >= _count_shaken_sites(counts)
+        return Selection(sites, is_enough.argmax(axis=1) + 1)
 
     def list_observations(self, peak: ShakingPeak, start_time: float) -> list[Observation]:
         """Return the picks since `start_time` that show shaking near `peak`, in order of arrival."""
@@ -184,37 +204,75 @@ class ShakingField:
         nearby = [observations[index] for index in np.flatnonzero(distances_km <= QUORUM_DISTANCE_KM_MAX)]
         return sorted(nearby, key=lambda item: item.arrival_time)
 
+    def _is_sustained(self, observation: Observation, amplitude: float) -> bool:
+        return not self.has_updates or (
+            observation.duration_s >= _SUSTAINED_DURATION_S
+            and observation.recent_amplitude >= _SUSTAINED_AMPLITUDE_M_S2
+            and (
+                observation.frequency_hz <= QUAKE_FREQUENCY_HZ_MAX
+                or amplitude >= _HIGH_FREQUENCY_AMPLITUDE_M_S2
+            )
+        )
+
+    def _find_unalarmed(self, area: AlarmArea) -> BoolArray:
+        if area not in self._unalarmed_anchors:
+            positions = self._projection.to_degrees(self._anchors.real, self._anchors.imag)
+            self._unalarmed_anchors[area] = compute_area_intensity(area, *positions) < ALARM_INTENSITY
+        return self._unalarmed_anchors[area]
+
     def _build_peak(
-        self,
-        live_sites: IndexArray,
-        counted_sites: IndexArray,
-        level: float,
-        rank: int,
-        is_live: BoolArray,
-        is_ready: BoolArray,
-    ) -> ShakingPeak:
-        center = self._points[live_sites].mean()
+        self, sites: IndexArray, deciding_sites: IndexArray, level: float, is_live: BoolArray, now: float
+    ) -> tuple[ShakingPeak, complex]:
+        """Return the peak and its center. The picks of an earlier wave than the deciding ones are ignored."""
+        deciding_times = self._arrival_times[deciding_sites]
+        in_wave = self._arrival_times[sites] >= deciding_times.min()
+        points = self._points[sites[in_wave | is_live[sites]]]
+        center = complex(points.mean())
         latitude, longitude = map(float, self._projection.to_degrees(center.real, center.imag))
-        amplitude = float(np.sort(self._amplitudes[counted_sites])[-rank])
-        amplitudes = self._sustained_amplitudes if self.has_updates else self._amplitudes
-        is_strong = False
-        if compute_median(amplitudes[counted_sites]) >= STRONG_AMPLITUDE_M_S2:
-            # Stolen keys can be most of one sparse neighborhood, but not of all the sites that a quake
-            # shakes.
-            is_nearby = np.append(np.abs(self._points - center) <= _NEARBY_RADIUS_KM, False)
-            shaken_count = np.count_nonzero(is_nearby & is_ready & (self._levels >= _EVIDENCE_LEVEL_MIN))
-            is_small = np.count_nonzero(is_nearby & is_live) < FORGED_NODE_COUNT_MAX + QUORUM_NODE_COUNT
-            is_strong = bool(is_small or shaken_count >= _HONEST_SITE_COUNT)
-        return ShakingPeak(
+        wave_sites = sites[in_wave]
+        rank = max(min(len(deciding_sites), _HONEST_SITE_COUNT), math.ceil(len(wave_sites) / 2))
+        peak = ShakingPeak(
             round(latitude, 3),
             round(longitude, 3),
-            round(float(np.abs(self._points[live_sites] - center).max()), 1),
+            round(float(np.abs(points - center).max()), 1),
             level,
-            amplitude,
-            float(compute_median(self._arrival_times[counted_sites[self._levels[counted_sites] >= level]])),
-            is_strong,
-            bool(self._has_onset[counted_sites].mean() >= self._rule.site_share),
+            np.sort(self._amplitudes[wave_sites]).item(-rank),
+            float(compute_median(deciding_times)),
+            self._has_strong_shaking(sites, wave_sites, center, is_live, now),
+            bool(np.count_nonzero(self._has_onset[wave_sites]) >= _ONSET_SITE_SHARE * len(wave_sites)),
         )
+        return peak, center
+
+    def _has_strong_shaking(
+        self, sites: IndexArray, wave_sites: IndexArray, center: complex, is_live: BoolArray, now: float
+    ) -> bool:
+        if (strong_count := np.count_nonzero(self._is_strong[wave_sites])) < QUORUM_SITE_COUNT:
+            return False
+        ages_s = now - self._arrival_times
+        is_counted = is_live | (self._is_strong & (ages_s < PICK_AGE_S_MAX))
+        is_ready = is_counted & (self._is_strong | (ages_s >= _SUSTAINED_DURATION_S))
+        ready_count = np.count_nonzero(is_ready[wave_sites])
+        if 2 * strong_count < ready_count or strong_count < _count_shaken_sites(is_counted[sites].sum()):
+            return False
+        # Stolen keys can be most of one sparse neighborhood, but not of all the sites that a quake shakes.
+        is_nearby = np.append(np.abs(self._points - center) <= _NEARBY_RADIUS_KM, False)
+        is_shaken = (ages_s < PICK_AGE_S_MAX) & (self._reported_levels >= _EVIDENCE_LEVEL_MIN)
+        is_small = (
+            np.count_nonzero(is_nearby & (is_live | is_shaken)) < FORGED_NODE_COUNT_MAX + QUORUM_NODE_COUNT
+        )
+        return bool(is_small or np.count_nonzero(is_nearby & is_shaken) >= _HONEST_SITE_COUNT)
+
+
+def select_levels(site_levels: FloatArray, selection: Selection) -> FloatArray:
+    """Return the level that the required number of sites has reached in each row of `selection`."""
+    ordered = np.sort(site_levels[selection.sites])
+    return ordered[np.arange(len(ordered)), -selection.ranks]
+
+
+def _count_shaken_sites(live_counts: IndexArray) -> IndexArray:
+    share_counts = np.ceil(MEASURED_SITE_SHARE * live_counts).astype(int)
+    counts: IndexArray = np.maximum(_count_required_sites(live_counts), share_counts)
+    return counts
 
 
 def _count_required_sites(live_counts: IndexArray) -> IndexArray:
@@ -223,7 +281,7 @@ def _count_required_sites(live_counts: IndexArray) -> IndexArray:
     return counts
 
 
-def _build_neighborhoods(points: np.ndarray, site_count: int) -> IndexArray:
+def _build_neighborhoods(points: np.ndarray) -> IndexArray:
     """Return rows of sites, nearest first, padded with `len(points)`. `points` are complex km."""
     spacing_km = _ANCHOR_SPACING_KM
     while len(anchors := np.unique(np.round(points / spacing_km), return_index=True)[1]) > _ANCHOR_COUNT_MAX:
@@ -235,7 +293,7 @@ def _build_neighborhoods(points: np.ndarray, site_count: int) -> IndexArray:
         dense_count, count_max, quorum_count = distances_km[order].searchsorted(
             [_RADIUS_KM_MIN, _RADIUS_KM_MAX, QUORUM_DISTANCE_KM_MAX], side="right"
         )
-        count = max(dense_count, min(site_count, count_max), min(QUORUM_NODE_COUNT + 1, quorum_count))
+        count = max(dense_count, min(_SITE_COUNT, count_max), min(QUORUM_NODE_COUNT + 1, quorum_count))
         sites = order[np.linspace(0, count - 1, min(count, _SITE_COUNT_MAX)).round().astype(int)]
         row[: len(sites)] = sites
     return rows[:, : max(QUORUM_SITE_COUNT, (rows < len(points)).sum(axis=1).max())]

@@ -8,13 +8,15 @@ from the shaking needs no source at all. `benchmarks.alarms fit` gives the value
 
 import math
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, AlarmArea, build_zone
-from quakemesh.seismology.alarm_field import STRONG_AMPLITUDE_M_S2, get_level
+from quakemesh.seismology.alarm_field import STRONG_AMPLITUDE_M_S2
+from quakemesh.seismology.alarm_score import get_level
 from quakemesh.seismology.alarm_source import estimate_nearby_magnitude
 from quakemesh.seismology.geometry import compute_distance_km, compute_median
 from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_intensity, compute_peak_acceleration
@@ -31,11 +33,12 @@ _MARGIN_UNCERTAINTY_MAX = 1.0
 _SUPPORTING_SITE_SHARE = 0.25
 # A level that growth has raised shows how far a quake reaches, but not that it exceeds intensity VI, or this
 # magnitude.
-_GROWTH_MAGNITUDE_MAX = 6.0
+GROWTH_MAGNITUDE_MAX = 6.0
 _GROWTH_FORECAST_M_S2_MAX = 1.2
 _FORECAST_PER_PEAK_AMPLITUDE = 2.0
 # The rounding of a zone's center, and a margin for the step between its distances.
 _STRONG_MARGIN_KM = 1.5
+_CACHED_PEAK_COUNT = 128
 
 
 class AlarmRule(NamedTuple):
@@ -45,24 +48,23 @@ class AlarmRule(NamedTuple):
     magnitude is, but never for more than the estimate plus `upper_sigma_count` standard deviations. At the
     supporting sites, it forecasts at most `support_gain` times their level.
 
-    A neighborhood forecasts `level_gain` times its level, out to `radius_share` of its radius. Beyond that,
+    A neighborhood forecasts its level out to `radius_share` of its radius. Beyond that,
     the forecast falls with the distance from a point `depth_km` down, to the power of `decay_exponent`.
     """
 
     lower_sigma_count: float = 0.35
-    pivot_magnitude: float = 3.71
+    pivot_magnitude: float = 3.94
     gain: float = 2.67
     upper_sigma_count: float = 1.94
-    support_gain: float = 4.52
-    level_gain: float = 1.12
+    support_gain: float = 3.07
     radius_share: float = 0.3
-    depth_km: float = 15.98
-    decay_exponent: float = 1.55
+    depth_km: float = 10.61
+    decay_exponent: float = 1.29
 
 
 DEFAULT_RULE = AlarmRule()
 # The stored alerts of protocol 1 have no area, and alarmed by this rule.
-_STORED_RULE = AlarmRule(0.35, 3.96, 2.67, 1.94)
+STORED_RULE = AlarmRule(0.35, 3.96, 2.67, 1.94)
 
 
 class Support(NamedTuple):
@@ -101,7 +103,7 @@ def measure_support(
 
 def forecast_source_area(solution: Solution, supports: Iterable[Support] | None = None) -> AlarmArea:
     """Return the zone around the epicenter. The best of `supports`, if given, limits the magnitude."""
-    rule = _STORED_RULE if supports is None else DEFAULT_RULE
+    rule = STORED_RULE if supports is None else DEFAULT_RULE
     magnitude = float(compute_alarm_magnitude(solution.magnitude, solution.magnitude_uncertainty, rule))
     if supports is not None:
         limits = (_compute_supported_magnitude(support, solution.depth_km) for support in supports)
@@ -125,23 +127,27 @@ def compute_level_forecast(
     """Return the horizontal peak at `distance_km` from a neighborhood's center. The arguments broadcast."""
     outside_km = np.maximum(np.subtract(distance_km, np.multiply(rule.radius_share, radius_km)), 0.0)
     decay = np.hypot(outside_km / rule.depth_km, 1.0) ** -rule.decay_exponent
-    acceleration: FloatArray = np.multiply(rule.level_gain, level) * decay
+    acceleration: FloatArray = np.multiply(level, decay)
     return acceleration
 
 
+@lru_cache(maxsize=_CACHED_PEAK_COUNT)
 def forecast_shaking_area(peak: ShakingPeak) -> AlarmArea:
     """Return the zone around `peak`. Strong shaking always alarms the whole neighborhood."""
     accelerations = np.minimum(
         compute_level_forecast(peak.level, peak.radius_km, ZONE_DISTANCES_KM),
         max(_GROWTH_FORECAST_M_S2_MAX, _FORECAST_PER_PEAK_AMPLITUDE * peak.peak_amplitude),
     )
-    magnitude = max(_GROWTH_MAGNITUDE_MAX, estimate_nearby_magnitude(peak))
-    accelerations = accelerations.clip(
-        max=compute_peak_acceleration(S_HORIZONTAL_SOIL, magnitude, ZONE_DISTANCES_KM)
-    )
+    magnitude = max(GROWTH_MAGNITUDE_MAX, estimate_nearby_magnitude(peak))
+    accelerations = np.minimum(accelerations, _compute_source_accelerations(magnitude))
     if peak.is_strong:
         inner = slice(ZONE_DISTANCES_KM.searchsorted(peak.radius_km + _STRONG_MARGIN_KM) + 1)
         # The margin exceeds the rounding of an intensity.
         measured = max(peak.peak_amplitude, 1.05 * STRONG_AMPLITUDE_M_S2)
         accelerations[inner] = np.maximum(accelerations[inner], measured)
     return build_zone(peak.latitude, peak.longitude, compute_intensity(accelerations))
+
+
+@lru_cache(maxsize=16)
+def _compute_source_accelerations(magnitude: float) -> FloatArray:
+    return compute_peak_acceleration(S_HORIZONTAL_SOIL, magnitude, ZONE_DISTANCES_KM)

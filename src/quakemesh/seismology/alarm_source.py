@@ -13,12 +13,12 @@ _DEPTH_KM = 10.0
 _MAGNITUDE_UNCERTAINTY = 1.0
 # Beyond these, the peak near a rupture no longer grows with the magnitude.
 _MAGNITUDES = np.linspace(3.0, 7.0, 41)
+_ACCELERATIONS = compute_peak_acceleration(S_HORIZONTAL_SOIL, _MAGNITUDES, _DISTANCE_KM)
 
 
 def estimate_nearby_magnitude(peak: ShakingPeak) -> float:
     """Return the magnitude of a quake at `_DISTANCE_KM` that shakes as strongly. A further one is larger."""
-    accelerations = compute_peak_acceleration(S_HORIZONTAL_SOIL, _MAGNITUDES, _DISTANCE_KM)
-    return round(float(np.interp(peak.peak_amplitude, accelerations, _MAGNITUDES)), 1)
+    return round(float(np.interp(peak.peak_amplitude, _ACCELERATIONS, _MAGNITUDES)), 1)
 
 
 def estimate_nearby_source(

@@ -35,6 +35,8 @@ _URGENT_UPDATE_INTERVAL_S = 0.1
 _WIDENING_INTERVAL_S = 0.3
 # A version is urgent if it is the first to alarm anybody, or alarms this share of the network anew.
 _URGENT_SHARE = 0.2
+# At most two versions of an event can add this share, so they wait for no interval.
+_IMMEDIATE_SHARE = 0.4
 _REFINED_EVENT_COUNT_MAX = 16
 
 
@@ -221,12 +223,13 @@ class EventPlanner:
     ) -> Iterator[Alert]:
         """Every version costs every node a verification, so only one that widens the alarm is urgent."""
         elapsed_s = abs(now - alert.issued_time)
-        if elapsed_s < _URGENT_UPDATE_INTERVAL_S:
+        if elapsed_s < _URGENT_UPDATE_INTERVAL_S and not shaking:
             return
         draft, gain = self._areas.widen_alert(alert, shaking, now)
         is_due = gain is not Gain.NONE and elapsed_s >= self._compute_interval_s(alert, draft, gain, now)
         refined_s = abs(now - self._refined_times.get(alert.event_id, 0.0))
-        if refined_s >= _URGENT_UPDATE_INTERVAL_S and not all(report.is_refined for report in reports):
+        may_refine = min(elapsed_s, refined_s) >= _URGENT_UPDATE_INTERVAL_S
+        if may_refine and not all(report.is_refined for report in reports):
             detections = [report.detection for report in reports]
             trial, gain = self._areas.add_source(draft, select_best_solution(detections), detections, now)
             if min(elapsed_s, refined_s) >= self._compute_interval_s(alert, trial, gain, now) or (
@@ -243,6 +246,8 @@ class EventPlanner:
     def _compute_interval_s(self, alert: Alert, draft: Alert, gain: Gain, now: float) -> float:
         if gain is Gain.WIDENS:
             share, draft_share = map(self._areas.measure_alarmed_share, (alert, draft))
+            if draft_share >= share + _IMMEDIATE_SHARE:
+                return 0.0
             is_urgent = not share or draft_share >= min(1.0, share + _URGENT_SHARE)
             return _URGENT_UPDATE_INTERVAL_S if is_urgent else _WIDENING_INTERVAL_S
         age_s = now - (alert.expiry_time - PICK_AGE_S_MAX) if gain is Gain.NONE else 0.0

@@ -1,6 +1,7 @@
 """The first tier: collects the picks and liveness of one cell, and sends summaries to the associators."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import filterfalse
 from typing import Self
@@ -24,7 +25,7 @@ from quakemesh.mesh.roles.widening_monitor import WideningMonitor
 from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Role, Summary
 from quakemesh.protocol.observations import pack_report
 from quakemesh.protocol.picks import Pick
-from quakemesh.seismology.alarm_field import DEFAULT_FIELD_RULE
+from quakemesh.seismology.alarm_score import compute_site_level
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 OBSERVATION_COUNT_MAX = 52
@@ -141,7 +142,7 @@ class Aggregator(RoleMachine):
         previous = picks.get(pick.sequence)
         if previous is not None and _rank_report(previous.report) >= _rank_report(report):
             return
-        has_risen = report.level > (0.0 if previous is None else previous.report.level)
+        has_risen = self._levels.has_urgent_rise(report, previous.report if previous else None)
         now, record = self._clock.monotonic, pack_report(report)
         if previous is None:
             expiry_time = now + self._clock.get_remaining_life_s(pick.arrival_time)
@@ -153,9 +154,9 @@ class Aggregator(RoleMachine):
             del picks[next(iter(picks))]
         self._members_without_sensor.discard(sender)
         slowdown = self._detector.health.slowdown
-        if has_risen and self._can_widen_alarm(report.level):
+        if has_risen and self._levels.is_cell_urgent(report, self._iterate_latest_reports()):
             self._pacer.add_weight(_AMPLITUDE_WEIGHT)
-            self._widening.record_level(report.level)
+            self._widening.record_level(compute_site_level(report))
             is_warned = self._phase.current is Phase.WARNED
             self._summary_timer.start_throttled(
                 (_LEVEL_INTERVAL_S if is_warned else _PICK_INTERVAL_S) * slowdown
@@ -221,15 +222,8 @@ class Aggregator(RoleMachine):
         self._members_without_sensor = previous._members_without_sensor
         self._late_members = previous._late_members
 
-    def _can_widen_alarm(self, level: float) -> bool:
-        """An associator needs the level at most sites, so a few high ones can wait for the next summary."""
-        if not self._levels.is_urgent(level):
-            return False
-        end_time = self._clock.wall - DEFAULT_FIELD_RULE.ready_s / 2
-        reports = (next(reversed(picks.values())).report for picks in self._picks.values() if picks)
-        start_time = end_time - PICK_AGE_S_MAX
-        levels = sorted(item.level for item in reports if start_time < item.pick.arrival_time < end_time)
-        return self._member.is_network_small or not levels or self._levels.is_urgent(levels[len(levels) // 2])
+    def _iterate_latest_reports(self) -> Iterator[PickReport]:
+        return (next(reversed(picks.values())).report for picks in self._picks.values() if picks)
 
     def _list_district_routes(self) -> list[Route]:
         districts = sorted(self._districts)

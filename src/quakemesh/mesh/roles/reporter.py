@@ -16,11 +16,12 @@ from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.messages import PickReport
 from quakemesh.protocol.observations import round_level
 from quakemesh.protocol.picks import Pick, sign_pick
-from quakemesh.seismology.alarm_field import DEFAULT_FIELD_RULE
+from quakemesh.seismology.alarm_score import compute_site_level
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
 _WARNING_AGE_S_MAX = 4.0
+_URGENT_RISE_RATIO = 1.4
 _REQUIRED_AGGREGATOR_COUNT = 2
 # After a warning, a dense cell reports durations with these whole seconds only for its leading picks.
 _OPTIONAL_WHOLE_SECONDS = (0, 2, 4, 5)
@@ -31,7 +32,7 @@ class _OpenPick:
     report: PickReport
     created_time: float
     duration_s: float = 0.0
-    sent_level: float = 0.0
+    urgent_report: PickReport | None = None
 
 
 class Reporter:
@@ -81,16 +82,16 @@ class Reporter:
             update.duration_s,
             update.recent_amplitude,
         )
-        level = round_level(update.level)
-        report = PickReport(open_pick.report.pick, *measurements, open_pick.report.phase_hint, level)
+        report = PickReport(
+            open_pick.report.pick, *measurements, open_pick.report.phase_hint, round_level(update.level)
+        )
         is_repeated, open_pick.duration_s = update.duration_s == open_pick.duration_s, update.duration_s
-        is_ready = update.duration_s >= DEFAULT_FIELD_RULE.ready_s
-        is_urgent = is_ready and level > open_pick.sent_level and self._levels.is_urgent(level)
+        is_urgent = self._levels.has_urgent_rise(report, open_pick.urgent_report, _URGENT_RISE_RATIO)
         if is_repeated and not is_urgent:
             return
         if is_urgent:
-            open_pick.sent_level = level
-            self.on_urgent_level(level)
+            open_pick.urgent_report = report
+            self.on_urgent_level(compute_site_level(report))
         if not is_repeated and not self._phase.is_refinement(report):
             # The acknowledgement detects aggregators that failed after the pick.
             self._send_report(report, needs_ack=not self._health.is_congested)

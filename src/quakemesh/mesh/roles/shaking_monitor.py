@@ -13,22 +13,34 @@ from quakemesh.mesh.roles.shaking_events import (
 )
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.messages import SHAKING_PEAK_COUNT_MAX
+from quakemesh.seismology.alarm_area import AlarmArea
 from quakemesh.seismology.alarm_coverage import AlarmCoverage, Gain
-from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, STRONG_AMPLITUDE_M_S2, ShakingField
+from quakemesh.seismology.alarm_field import (
+    PEAK_LEVEL_MIN,
+    QUAKE_FREQUENCY_HZ_MAX,
+    STRONG_AMPLITUDE_M_S2,
+    ShakingField,
+)
 from quakemesh.seismology.alarm_rule import forecast_shaking_area
 from quakemesh.seismology.alarm_source import estimate_nearby_source
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
-from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Observation, ShakingPeak, StationTable
+from quakemesh.seismology.types import (
+    LEVEL_MAX,
+    PICK_AGE_S_MAX,
+    Detection,
+    Observation,
+    ShakingPeak,
+    StationTable,
+)
 
 _URGENT_INTERVAL_S = 0.05
 _REPETITION_INTERVAL_S = 0.5
 _INTERVAL_S = 1.0
+_RISE_RATIO_MIN = 1.2
 # Intensity V. Below it, a quake that the detector refuses is no likelier than a blast or a long roll of
 # thunder.
 _UNDETECTED_AMPLITUDE_M_S2_MIN = 0.6
 _LASTING_DURATION_S = 2.0
-# Strong records have a median of 4 to 7 Hz even in their first 0.5 s. Buses, machines and sirens are faster.
-_FREQUENCY_HZ_MAX = 8.0
 _PICK_SPREAD_S = 5.0
 _EVIDENCE_LIFE_S_MIN = 4.0
 
@@ -49,19 +61,13 @@ class ShakingMonitor:
     def __init__(self, stations: StationTable) -> None:
         self._coverage = AlarmCoverage(stations)
         self._reported_levels: tuple[float, ...] = ()
+        self._reported_area: AlarmArea = b""
         self._reported_time = self._reviewed_time = -math.inf
 
     def review_field(
         self, field: ShakingField, alerts: Sequence[Alert], detections: Sequence[Detection], now: float
     ) -> ShakingReview:
         """`alerts` has the current version of each known event, and `detections` are the detector's."""
-        review = self._review_peaks(field, alerts, detections, now)
-        ready_time = field.find_ready_time(now, PEAK_LEVEL_MIN)
-        return review._replace(next_time=min(review.next_time, ready_time))
-
-    def _review_peaks(
-        self, field: ShakingField, alerts: Sequence[Alert], detections: Sequence[Detection], now: float
-    ) -> ShakingReview:
         open_alerts = list_open_alerts(alerts, now)
         area = get_latest_area(open_alerts)
         # Until the first version, the review runs with each evaluation, so that it delays nothing.
@@ -102,16 +108,23 @@ class ShakingMonitor:
             return ShakingReview(next_time=min((time for time in deadlines if time > now), default=math.inf))
         levels, interval_s = tuple(peak.level for peak in due_peaks), _INTERVAL_S
         if gains[due_peaks[0]] is Gain.WIDENS:
-            interval_s = _REPETITION_INTERVAL_S if levels == self._reported_levels else _URGENT_INTERVAL_S
+            interval_s = _URGENT_INTERVAL_S if self._is_news(levels, area) else _REPETITION_INTERVAL_S
         if self._reported_time <= now < self._reported_time + interval_s:
             return ShakingReview(detection=detection, next_time=self._reported_time + interval_s)
-        self._reported_levels, self._reported_time = levels, now
+        self._reported_levels, self._reported_area, self._reported_time = levels, area, now
         return ShakingReview(
             tuple(due_peaks),
             renewing_observations,
             detection,
             now + max(interval_s, _REPETITION_INTERVAL_S),
         )
+
+    def _is_news(self, levels: tuple[float, ...], area: AlarmArea) -> bool:
+        """Return whether the last report, which the committee may still be acting on, would alarm less."""
+        if area != self._reported_area:
+            return levels != self._reported_levels
+        previous_level = max(self._reported_levels, default=0.0)
+        return previous_level < min(_RISE_RATIO_MIN * previous_level + 1e-9, LEVEL_MAX) <= max(levels)
 
 
 def _is_lasting(observations: Sequence[Observation]) -> bool:
@@ -120,7 +133,7 @@ def _is_lasting(observations: Sequence[Observation]) -> bool:
     nodes = {
         item.node_index
         for item in records
-        if item.recent_amplitude >= STRONG_AMPLITUDE_M_S2 and 0 < item.frequency_hz <= _FREQUENCY_HZ_MAX
+        if item.recent_amplitude >= STRONG_AMPLITUDE_M_S2 and 0 < item.frequency_hz <= QUAKE_FREQUENCY_HZ_MAX
     }
     return len(nodes) >= max(QUORUM_NODE_COUNT, len({item.node_index for item in records}) / 2)
 

@@ -1,0 +1,83 @@
+"""The horizontal peak that one site's record forecasts for that site.
+
+Nodes, aggregators and associators use the same function, so they agree on which reports can widen an alarm.
+`benchmarks.alarms fit` gives the values.
+"""
+
+from typing import NamedTuple, Protocol, TypeVar
+
+from quakemesh.seismology.types import LEVEL_MAX, FloatArray, PhaseHint
+
+ONSET_DURATION_S = 0.5
+
+_Number = TypeVar("_Number", float, FloatArray)
+
+
+class Record(Protocol):
+    """The fields that an `Observation` and a `PickReport` share."""
+
+    @property
+    def peak_amplitude(self) -> float: ...
+    @property
+    def frequency_hz(self) -> float: ...
+    @property
+    def duration_s(self) -> float: ...
+    @property
+    def phase_hint(self) -> PhaseHint: ...
+    @property
+    def level(self) -> float: ...
+
+
+class ScoreRule(NamedTuple):
+    """The *measured level* is the reported one without its raise for growth. It counts `measured_gain` times.
+
+    The *onset level* is `onset_gain` times the measured level, times that raise to the power of
+    `growth_exponent`. A large quake's P wave is slow and grows at once, so the onset level falls with the
+    frequency above `corner_frequency_hz`, and with the record's duration, to the power of their exponents.
+    """
+
+    measured_gain: float = 1.17
+    onset_gain: float = 1.65
+    growth_exponent: float = 0.86
+    corner_frequency_hz: float = 5.94
+    frequency_exponent: float = 1.34
+    duration_exponent: float = 0.35
+
+
+DEFAULT_SCORE_RULE = ScoreRule()
+
+
+def get_level(record: Record) -> float:
+    """Without a reported level, as in a plain picks file, the peak stands in for it."""
+    is_horizontal = record.level > 0 or record.phase_hint is PhaseHint.S
+    return min(max(record.level, record.peak_amplitude / (2 if is_horizontal else 1)), LEVEL_MAX)
+
+
+def compute_site_level(record: Record) -> float:
+    """Return the most that `record` can raise a neighborhood's level to."""
+    return min(max(compute_site_levels(record)), LEVEL_MAX)
+
+
+def compute_site_levels(record: Record) -> tuple[float, float]:
+    """Return the onset level and the measured level, each with its gain."""
+    rule, level = DEFAULT_SCORE_RULE, get_level(record)
+    measured_level, onset_level = min(level, record.peak_amplitude), 0.0
+    if record.level and measured_level:
+        frequency_hz = max(record.frequency_hz, rule.corner_frequency_hz)
+        duration_s = max(record.duration_s, ONSET_DURATION_S)
+        onset_level = compute_onset_level(level, measured_level, frequency_hz, duration_s, rule)
+    return onset_level, rule.measured_gain * measured_level
+
+
+def compute_onset_level(
+    level: _Number, measured_level: _Number, frequency_hz: _Number, duration_s: _Number, rule: ScoreRule
+) -> _Number:
+    """`frequency_hz` is at least the rule's corner frequency, and `duration_s` at least 0.5."""
+    onset_level: _Number = (
+        rule.onset_gain
+        * measured_level
+        * (level / measured_level) ** rule.growth_exponent
+        * (rule.corner_frequency_hz / frequency_hz) ** rule.frequency_exponent
+        * (ONSET_DURATION_S / duration_s) ** rule.duration_exponent
+    )
+    return onset_level
