@@ -7,11 +7,13 @@ threat model's stolen keys can supply. Neither waits for a site whose reports ar
 """
 
 import math
+from bisect import bisect_left
+from collections import OrderedDict
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
-from cachetools import FIFOCache, LRUCache
+from cachetools import LRUCache
 
 from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity
 from quakemesh.seismology.alarm_score import compute_site_levels, get_level
@@ -96,29 +98,38 @@ class ShakingField:
         self._neighborhoods = _build_neighborhoods(self._points)
         self._anchors = self._points[self._neighborhoods[:, 0]]
         self._unalarmed_anchors: LRUCache[AlarmArea, BoolArray] = LRUCache(_CACHED_AREA_COUNT)
-        self._observations: FIFOCache[tuple[int, float], Observation] = FIFOCache(_EVIDENCE_COUNT_MAX)
+        self._observations: OrderedDict[tuple[int, float], Observation] = OrderedDict()
+        # An associator adds thousands of records a second, and a view accesses one element 3 times as fast.
+        arrays = self._nodes, self._node_sites, self._arrival_times, *self._values
+        self._views: list[memoryview[Any]] = [array.data for array in arrays]
 
     def add_observation(self, observation: Observation) -> int | None:
         """Return the index of the site whose latest pick `observation` belongs to, if any."""
-        row = self._nodes.searchsorted(observation.node_index)
-        if row == len(self._nodes) or self._nodes.item(row) != observation.node_index:
+        nodes, node_sites, arrival_times, onset_levels, measured_levels, amplitudes, levels = self._views
+        node, arrival_time = observation.node_index, observation.arrival_time
+        if (row := bisect_left(nodes, node)) == len(nodes) or nodes[row] != node:
             return None
-        site: int = self._node_sites.item(row)
-        self.has_updates |= bool(observation.duration_s or observation.frequency_hz)
-        interval_s = observation.arrival_time - self._arrival_times.item(site)
-        if interval_s > _SUSTAINED_DURATION_S:
-            self._arrival_times[site], self._has_onset[site] = observation.arrival_time, observation.has_onset
-            self._pick_count += 1
-            self._pick_numbers[site], self._values[:, site], self._is_strong[site] = self._pick_count, 0, 0
+        site: int = node_sites[row]
+        if observation.duration_s or observation.frequency_hz:
+            self.has_updates = True
         if (level := get_level(observation)) >= _EVIDENCE_LEVEL_MIN:
-            self._observations[observation.node_index, observation.arrival_time] = observation
-        if not interval_s >= -_SUSTAINED_DURATION_S:
+            self._add_evidence(observation)
+        interval_s = arrival_time - arrival_times[site]
+        if interval_s > _SUSTAINED_DURATION_S:
+            self._start_pick(site, observation)
+        elif not interval_s >= -_SUSTAINED_DURATION_S:
             return None
-        if level:
-            values = (*compute_site_levels(observation), observation.peak_amplitude, level)
-            self._values[:, site] = tuple(map(max, values, self._values[:, site].tolist()))
-        if self._amplitudes.item(site) >= STRONG_AMPLITUDE_M_S2 and not self._is_strong.item(site):
-            self._is_strong[site] = self._is_sustained(observation, self._amplitudes.item(site))
+        onset_level, measured_level = compute_site_levels(observation, level)
+        if onset_level > onset_levels[site]:
+            onset_levels[site] = onset_level
+        if measured_level > measured_levels[site]:
+            measured_levels[site] = measured_level
+        if level > levels[site]:
+            levels[site] = level
+        if observation.peak_amplitude > amplitudes[site]:
+            amplitudes[site] = observation.peak_amplitude
+        if amplitudes[site] >= STRONG_AMPLITUDE_M_S2 and self._is_sustained(observation, amplitudes[site]):
+            self._is_strong[site] = True
         return site
 
     def set_live(self, node_indexes: IndexArray, is_live: BoolArray) -> None:
@@ -203,6 +214,18 @@ class ShakingField:
         distances_km = compute_distance_km(peak.latitude, peak.longitude, latitudes, longitudes)
         nearby = [observations[index] for index in np.flatnonzero(distances_km <= QUORUM_DISTANCE_KM_MAX)]
         return sorted(nearby, key=lambda item: item.arrival_time)
+
+    def _start_pick(self, site: int, observation: Observation) -> None:
+        self._arrival_times[site], self._has_onset[site] = observation.arrival_time, observation.has_onset
+        self._pick_count += 1
+        self._pick_numbers[site], self._values[:, site], self._is_strong[site] = self._pick_count, 0.0, False
+
+    def _add_evidence(self, observation: Observation) -> None:
+        key = observation.node_index, observation.arrival_time
+        self._observations[key] = observation
+        self._observations.move_to_end(key)
+        if len(self._observations) > _EVIDENCE_COUNT_MAX:
+            self._observations.popitem(last=False)
 
     def _is_sustained(self, observation: Observation, amplitude: float) -> bool:
         return not self.has_updates or (

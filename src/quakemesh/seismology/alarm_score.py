@@ -1,6 +1,7 @@
 """The horizontal peak that one site's record forecasts for that site.
 
 Nodes, aggregators and associators use the same function, so they agree on which reports can widen an alarm.
+It runs for every record, so it uses comparisons, which take a third of the time of `min` and `max`.
 `benchmarks.alarms fit` gives the values.
 """
 
@@ -9,6 +10,7 @@ from typing import NamedTuple, Protocol, TypeVar
 from quakemesh.seismology.types import LEVEL_MAX, FloatArray, PhaseHint
 
 ONSET_DURATION_S = 0.5
+_S_HINT = PhaseHint.S
 
 _Number = TypeVar("_Number", float, FloatArray)
 
@@ -49,22 +51,25 @@ DEFAULT_SCORE_RULE = ScoreRule()
 
 def get_level(record: Record) -> float:
     """Without a reported level, as in a plain picks file, the peak stands in for it."""
-    is_horizontal = record.level > 0 or record.phase_hint is PhaseHint.S
-    return min(max(record.level, record.peak_amplitude / (2 if is_horizontal else 1)), LEVEL_MAX)
+    level, peak_level = record.level, record.peak_amplitude
+    if level > 0 or record.phase_hint is _S_HINT:
+        peak_level /= 2
+    level = level if level > peak_level else peak_level
+    return level if level < LEVEL_MAX else LEVEL_MAX
 
 
 def compute_site_level(record: Record) -> float:
     """Return the most that `record` can raise a neighborhood's level to."""
-    return min(max(compute_site_levels(record)), LEVEL_MAX)
+    return min(max(compute_site_levels(record, get_level(record))), LEVEL_MAX)
 
 
-def compute_site_levels(record: Record) -> tuple[float, float]:
-    """Return the onset level and the measured level, each with its gain."""
-    rule, level = DEFAULT_SCORE_RULE, get_level(record)
-    measured_level, onset_level = min(level, record.peak_amplitude), 0.0
+def compute_site_levels(record: Record, level: float) -> tuple[float, float]:
+    """Return the onset level and the measured level, each with its gain. `level` is from `get_level`."""
+    rule, frequency_hz, duration_s = DEFAULT_SCORE_RULE, record.frequency_hz, record.duration_s
+    measured_level, onset_level = level if level < record.peak_amplitude else record.peak_amplitude, 0.0
     if record.level and measured_level:
-        frequency_hz = max(record.frequency_hz, rule.corner_frequency_hz)
-        duration_s = max(record.duration_s, ONSET_DURATION_S)
+        frequency_hz = frequency_hz if frequency_hz > rule.corner_frequency_hz else rule.corner_frequency_hz
+        duration_s = duration_s if duration_s > ONSET_DURATION_S else ONSET_DURATION_S
         onset_level = compute_onset_level(level, measured_level, frequency_hz, duration_s, rule)
     return onset_level, rule.measured_gain * measured_level
 

@@ -87,6 +87,9 @@ class AreaPlanner:
     def measure_alarmed_share(self, alert: Alert) -> float:
         return self._coverage.measure_alarmed_share(alert.get_alarm_area())
 
+    def is_network_alarmed(self, alert: Alert) -> bool:
+        return self._coverage.is_network_alarmed(alert.get_alarm_area())
+
     def widen_alert(self, alert: Alert, shaking: Sequence[Shaking], now: float) -> tuple[Alert, Gain]:
         """Return `alert` with the zones that add to its area, and later evidence if it expires soon."""
         area, total_gain, added = alert.get_alarm_area(), Gain.NONE, []

@@ -228,7 +228,10 @@ class EventPlanner:
         draft, gain = self._areas.widen_alert(alert, shaking, now)
         is_due = gain is not Gain.NONE and elapsed_s >= self._compute_interval_s(alert, draft, gain, now)
         refined_s = abs(now - self._refined_times.get(alert.event_id, 0.0))
-        may_refine = min(elapsed_s, refined_s) >= _URGENT_UPDATE_INTERVAL_S
+        # Once the whole network is alarmed, no source can widen the alarm.
+        is_settled = not is_due and self._areas.is_network_alarmed(draft)
+        interval_s = _UPDATE_INTERVAL_S_MIN if is_settled else _URGENT_UPDATE_INTERVAL_S
+        may_refine = min(elapsed_s, refined_s) >= interval_s
         if may_refine and not all(report.is_refined for report in reports):
             detections = [report.detection for report in reports]
             trial, gain = self._areas.add_source(draft, select_best_solution(detections), detections, now)
