@@ -5,7 +5,7 @@ import contextlib
 import os
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future
+from functools import partial
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
@@ -24,16 +24,15 @@ class _DaemonPool:
         self._reset_state()
         os.register_at_fork(after_in_child=self._reset_state)
 
-    def submit_call(self, function: Callable[[], _ResultT]) -> Future[_ResultT]:
-        future: Future[_ResultT] = Future()
-        future.set_running_or_notify_cancel()
+    def submit_call(self, function: Callable[[], _ResultT]) -> asyncio.Future[_ResultT]:
+        future: asyncio.Future[_ResultT] = asyncio.get_running_loop().create_future()
         if not self._has_thread:
             self._start_thread()
         self._calls.put((function, future))
         return future
 
     def _reset_state(self) -> None:
-        self._calls: SimpleQueue[tuple[Callable[[], Any], Future[Any]]] = SimpleQueue()
+        self._calls: SimpleQueue[tuple[Callable[[], Any], asyncio.Future[Any]]] = SimpleQueue()
         self._lock = threading.Lock()
         self._idle_count = 0
         self._has_thread = False
@@ -50,7 +49,7 @@ class _DaemonPool:
                 self._idle_count += 1
             self._run_call(*self._calls.get())
 
-    def _run_call(self, function: Callable[[], _ResultT], future: Future[_ResultT]) -> None:
+    def _run_call(self, function: Callable[[], _ResultT], future: asyncio.Future[_ResultT]) -> None:
         with self._lock:
             self._idle_count -= 1
             needs_thread = not self._idle_count
@@ -58,9 +57,11 @@ class _DaemonPool:
             with contextlib.suppress(RuntimeError):  # At the limit of threads, later calls wait for this one.
                 self._start_thread()
         try:
-            future.set_result(function())
+            complete = partial(future.set_result, function())
         except Exception as error:
-            future.set_exception(error)
+            complete = partial(future.set_exception, error)
+        with contextlib.suppress(RuntimeError):  # The event loop has closed.
+            future.get_loop().call_soon_threadsafe(lambda: future.cancelled() or complete())
 
 
 _pool = _DaemonPool()
@@ -68,4 +69,4 @@ _pool = _DaemonPool()
 
 async def run_in_daemon_thread(function: Callable[[], _ResultT]) -> _ResultT:
     """Unlike `asyncio.to_thread`, an unresponsive server or disk does not delay the exit of the process."""
-    return await asyncio.wrap_future(_pool.submit_call(function))
+    return await _pool.submit_call(function)

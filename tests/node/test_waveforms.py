@@ -180,7 +180,7 @@ def test_strong_recording_with_a_gap_outlasts_a_weak_one(tmp_path, monkeypatch):
 
 
 @contextlib.asynccontextmanager
-async def capture_quakes(directory, buffer, now, quakes):
+async def capture_quakes(directory, buffer, now, quakes, hold_s=0):
     """`quakes` has the origin time and magnitude of each event ID."""
     service = WaveformService(directory)
     service.buffer = buffer
@@ -189,7 +189,7 @@ async def capture_quakes(directory, buffer, now, quakes):
             build_alert(event_id), solution=replace(SOLUTION, origin_time=origin_time, magnitude=magnitude)
         )
         service.handle_delivery(Delivery(sign_certificate(alert), event_id), STATION)
-    task = asyncio.create_task(service.run_capture(lambda: now))
+    task = asyncio.create_task(service.run_capture(lambda: now, lambda: hold_s))
     yield service
     await cancel_task(task)
 
@@ -203,6 +203,15 @@ async def wait_for_recording(directory, event_id, end_time):
         )
     )
     return files.read_recording(event_id)
+
+
+@pytest.mark.parametrize(("now", "is_finished"), [(110, False), (140, True)])
+async def test_new_warning_postpones_the_end_of_an_earlier_recording_for_a_limited_time(
+    tmp_path, now, is_finished
+):
+    async with capture_quakes(tmp_path, fill_buffer(range(now)), now, {"a": (15, 5.0)}, hold_s=4) as service:
+        await wait_until(lambda: list(tmp_path.glob("recordings/a.*")))
+        assert service._quakes["a"].is_finished == is_finished
 
 
 def measure_journal_s(directory):

@@ -40,7 +40,10 @@ class ActivityLog:
         if self._has_unsaved_warning:
             self._is_write_due.set()
 
-    async def run_writer(self, get_network_time: Callable[[], float]) -> None:
+    async def run_writer(
+        self, get_network_time: Callable[[], float], get_hold_s: Callable[[], float]
+    ) -> None:
+        """A periodic write waits once for `get_hold_s`, the remainder of a new warning's first seconds."""
         start_time = time.monotonic()
         stored = await run_in_daemon_thread(partial(_read_activity, self._path))
         warnings = (*stored.warnings, *self.activity.warnings)
@@ -57,6 +60,8 @@ class ActivityLog:
                     partial(_write_activity, self._path, Activity(runs, self.activity.warnings))
                 )
             await wait_for_event(self._is_write_due, ACTIVITY_INTERVAL_S)
+            if hold_s := get_hold_s():
+                await wait_for_event(self._is_write_due, hold_s)
 
 
 def _read_activity(path: Path) -> Activity:

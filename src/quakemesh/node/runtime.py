@@ -118,8 +118,9 @@ class NodeRuntime:
         return self._upload_slot.get_delay_s(len(self.endpoint.node.roster), self.save_schedule.get_hold_s())
 
     def is_catalog_busy(self) -> bool:
-        """Return whether recordings and copies must yield to the network's own picks."""
-        return self._upload_slot.is_network_uploading(len(self.endpoint.node.roster))
+        """Return whether recordings and copies must yield to a new warning, or to the network's picks."""
+        is_held = self.save_schedule.get_hold_s() > 0
+        return is_held or self._upload_slot.is_network_uploading(len(self.endpoint.node.roster))
 
     def handle_effects(self, effects: Effects) -> None:
         if self.siren is not None:
@@ -218,7 +219,7 @@ async def run_node(
             endpoint.node.restore_certificates(recorder.stored_certificates, endpoint.read_clock())
         )
         environment.observer.on_ready()
-        sensing = runtime.sensing
+        sensing, get_hold_s = runtime.sensing, runtime.save_schedule.get_hold_s
         if blocks is None or config.sensor is not None:
             # Before the first heartbeat, because the picker is not ready until its warm-up has ended.
             endpoint.execute_effects(endpoint.node.set_sensing(False, endpoint.read_clock()))
@@ -226,9 +227,9 @@ async def run_node(
         jobs: list[_Job] = [
             sensing.report_earlier_boots_picks,
             sensing.run_checks,
-            partial(runtime.activity_log.run_writer, sensing.get_network_time),
+            partial(runtime.activity_log.run_writer, sensing.get_network_time, get_hold_s),
             partial(runtime.pick_copies.run_writer, sensing.get_network_time),
-            partial(runtime.waveforms.run_capture, sensing.get_network_time),
+            partial(runtime.waveforms.run_capture, sensing.get_network_time, get_hold_s),
             runtime.save_schedule.run_saves,
         ]
         if config.catalog_url is not None:

@@ -36,6 +36,8 @@ UPLOAD_INTERVAL_S_MIN = 30.0
 _RECENT_WARNING_COUNT = 256
 _UNSAVED_COUNT_MAX = 16
 _DISK_TIMEOUT_S = 2.0
+# The buffer holds a recording's first sample for 75 s after it is due.
+_FINISH_DELAY_S_MAX = 30.0
 
 _ResultT = TypeVar("_ResultT")
 
@@ -98,15 +100,21 @@ class WaveformService:
         self._uploaded_ids.clear()
         await self._access_files(self._mark_all_pending, "cannot mark the recordings as pending")
 
-    async def run_capture(self, get_time: Callable[[], float]) -> None:
-        """`get_time` is the network's time. Recordings leave the buffer whether or not the disk responds."""
+    async def run_capture(
+        self, get_time: Callable[[], float], get_hold_s: Callable[[], float] = float
+    ) -> None:
+        """`get_time` is the network's time. Recordings leave the buffer whether or not the disk responds.
+
+        During `get_hold_s`, a new warning's first seconds, only the requested appends to journals run.
+        """
         await self._resume_recordings()
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._run_writer())
                 while True:
-                    self._queue_recordings(get_time())
-                    await wait_for_event(self._is_save_requested, SAVE_INTERVAL_S)
+                    self._queue_recordings(get_time(), _FINISH_DELAY_S_MAX if get_hold_s() else 0.0)
+                    if not await wait_for_event(self._is_save_requested, SAVE_INTERVAL_S) and get_hold_s():
+                        await wait_for_event(self._is_save_requested, get_hold_s())
                     self._is_save_requested.clear()
         finally:
             self._queue_recordings(get_time())
@@ -178,13 +186,13 @@ class WaveformService:
                 quake.journal_offset = offset
                 quake.journal_end_time = max(segment.end_time for segment in segments)
 
-    def _queue_recordings(self, now: float) -> None:
+    def _queue_recordings(self, now: float, finish_delay_s: float = 0.0) -> None:
         unsaved = self._unsaved_recordings
         while len(unsaved) > _UNSAVED_COUNT_MAX:
             del unsaved[min(unsaved.values(), key=Recording.measure_strength).event_id]
         for event_id, quake in list(self._quakes.items()):
             # The sensor's last samples arrive some seconds late. After a boot, the clock can be far behind.
-            if not quake.is_finished and abs(now - quake.origin_time) > TAIL_S + LEAD_S:
+            if not quake.is_finished and abs(now - quake.origin_time) > TAIL_S + LEAD_S + finish_delay_s:
                 with log_exception("cannot finish a recording"):  # Its journal stays for the next start.
                     if (recording := self._build_recording(event_id, quake)) is not None:
                         unsaved[event_id] = recording
