@@ -10,6 +10,7 @@ from quakemesh.mesh.clock import Instant
 from quakemesh.mesh.effects import Effects
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.protocol.roster import Address, Roster
+from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 from quakemesh.simulation.checker.history import History
 from quakemesh.simulation.virtual.cpu import OPERATION_COSTS_US, CorePool, Operations
 from quakemesh.simulation.virtual.host import NodeInput, VirtualHost
@@ -17,6 +18,8 @@ from quakemesh.simulation.virtual.network import VirtualNetwork
 
 _SOCKET_QUEUE_LENGTH = 2000
 _TIME_SLICE_S = 0.003
+# A real node has long finished with earlier samples, so they delay no output.
+_SAMPLED_S_MAX = 1.0
 _READ_BATCH_SIZE = 32
 """libuv reads this many datagrams before it runs timers and other callbacks."""
 
@@ -43,6 +46,7 @@ class ChargedHost(VirtualHost):
         self._slice_end_time = 0.0
         self._is_runnable = False
         self._warning_ids: set[str] = set()
+        self._output_time = self._unprocessed_s = 0.0
         self.cpu_s = 0.0
 
     def kill(self) -> None:
@@ -54,6 +58,13 @@ class ChargedHost(VirtualHost):
         if self.node is not None and len(self._datagrams) < _SOCKET_QUEUE_LENGTH:
             self._datagrams.append(lambda node, now: node.receive_datagram(payload, source, now))
             self._request_core()
+
+    def report_picker_output(self, output: Trigger | AmplitudeUpdate) -> None:
+        """The next input is also charged for the samples since the previous output."""
+        if self.node is not None:
+            self._unprocessed_s += min(_SAMPLED_S_MAX, self._network.now - self._output_time)
+        self._output_time = self._network.now
+        super().report_picker_output(output)
 
     def apply_input(self, node_input: NodeInput) -> None:
         if self.node is not None:
@@ -109,7 +120,8 @@ class ChargedHost(VirtualHost):
         increases = map(operator.sub, self._read_totals(node), totals)
         new_warning_count = len(self._warning_ids) - warning_count
         counts = (1, len(effects.datagrams), *increases, len(effects.deliveries), new_warning_count)
-        return effects, Operations._make(counts)
+        sampled_s, self._unprocessed_s = self._unprocessed_s, 0.0
+        return effects, Operations._make((*counts, sampled_s))
 
     def _read_totals(self, node: MeshNode) -> tuple[int, ...]:
         """Return the running totals of the fields of `Operations` from `link_key` to `vote`."""

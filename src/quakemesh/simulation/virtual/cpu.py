@@ -21,10 +21,12 @@ class Operations(NamedTuple):
     vote: float
     certificate: float
     warning: float
+    sampled_second: float
+    """Of the shaking that precedes a picker output."""
 
 
-OPERATION_COSTS_US = Operations(89, 29, 129, 44, 37, 1380, 166, 278, 388, 660)
-"""Fitted as in `benchmarks/cpu_costs.py`, on a shared 2.8 GHz Xeon core."""
+OPERATION_COSTS_US = Operations(89, 29, 129, 640, 37, 1830, 166, 278, 483, 660, 680)
+"""The highest fits of `benchmarks/cpu_costs.py`, on a shared 2.8 GHz Xeon core with warm caches."""
 
 
 @dataclass(frozen=True)
