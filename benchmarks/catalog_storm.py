@@ -30,6 +30,7 @@ from quakemesh.node.forwarder import run_forwarder
 from quakemesh.node.pick_log import Batch
 from quakemesh.node.recorder import open_recorder
 from quakemesh.protocol.upload import INITIAL_RECEIPT, RECORD_COUNT_MAX
+from quakemesh.protocol.upload_measurements import ROW_BYTES, MeasuredPick
 from quakemesh.simulation.city import generate_city
 from support.catalog.network import Network
 from support.catalog.postgresql import start_server
@@ -41,6 +42,11 @@ NODE_PROCESS_COUNT = 40
 TIMEOUT_S = 120
 CATALOG_CORE, *NODE_CORES = sorted(os.sched_getaffinity(0))
 NODE_CORES = NODE_CORES or [CATALOG_CORE]
+
+
+def measure_pick(pick):
+    """Noise has a row for the trigger, and about six for its updates."""
+    return MeasuredPick(pick, bytes(7 * ROW_BYTES))
 
 
 class MemoryRecorder:
@@ -59,8 +65,9 @@ class MemoryRecorder:
 
     async def read_batch(self, after_entry_id, _byte_count_max):
         start = after_entry_id or 0
-        end = min(start + RECORD_COUNT_MAX, len(self._picks))
-        return Batch(end, self._picks[start:end], (), len(self._picks) - end)
+        end = min(start + RECORD_COUNT_MAX // 2, len(self._picks))
+        picks = self._picks[start:end]
+        return Batch(end, picks, (), len(self._picks) - end, measured_picks=list(map(measure_pick, picks)))
 
     async def read_receipt(self):
         return INITIAL_RECEIPT
@@ -73,6 +80,7 @@ async def save_backlog(stack, directory, picks):
     recorder = await stack.enter_async_context(open_recorder(directory, lambda pick: None))
     for pick in picks:
         recorder.save_pick(pick)
+        recorder.save_measurements(measure_pick(pick))
     if picks:
         await recorder.entry_saved.wait()
     return recorder

@@ -73,3 +73,24 @@ timed out, and 439 of 306,385 picks were still missing 45 s after the end. `pyth
 
 The child is kept. It gains 33 to 48% where it has a core, and nothing with only 300 connections (1,156 and 1,127), where the commits' latency sets the rate.
 The run of the whole city was not repeated with it.
+
+## The whole commit in the child
+
+The second run of the whole city was still saturated. The child verified the picks, but the commit thread still shared the GIL with the event loop.
+The child now verifies and commits every group of 50 uploads or more. `benchmarks.catalog_throughput --node-count 15000`, alternating, on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| The catalog on one core: uploads a second | 971; 1,172 | 1,151; 1,109 |
+| CPU per upload in the main process, ms | 0.74; 0.59 | 0.50; 0.52, and 0.31 in the child |
+| Two cores, shared with the client: uploads a second | 1,139; 1,177; 999 | 1,315; 974; 1,590 |
+
+The total work is the same, so one core gains nothing. With a core for each process the limit is the main one, at about 2,000 a second by calculation, and twice
+what the slots offer. That was not measured, and neither was the whole city. The main process spends about a quarter on the request's key exchange and signature, 13% on
+garbage collection, and most of the rest in aiohttp. In the child, signatures take 60%.
+
+Before the uploads carried measurements, the reconnect storm took 27 to 29 s with two kills, and 32 to 34 s with node disks (38 to 43 s on PostgreSQL). The runs with node disks were not repeated.
+
+A timeout used to cost three requests: the one that was committed too late, a retry that got a stale receipt after a query of its own in a thread, and an
+empty upload that followed every stale receipt. Now a node recognizes that its earlier attempt was applied, and concurrent retries share one query.
+Answering them from memory was tried, and failed the test in which another catalog process has advanced the cursor.

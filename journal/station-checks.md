@@ -66,6 +66,16 @@ was chosen on seeds 0 to 23, after 5 and 20 quakes:
 
 In Italy, 9 of 10 false flags were one station whose real picks are about 1 s late.
 
+Since the catalog stores phase hints, a later horizontal pick adds an S residual, which is 1.73 times as sensitive to a position. On 30 new networks
+(seeds 10200 to 10229), the stations flagged after 3, 5, 10 and 20 quakes:
+
+| | Healthy (2,091) | 4 km (41) | 8 km (36) | 15 km (30) |
+|---|---|---|---|---|
+| First picks only | 0, 0, 2, 2 | 0, 3, 9, 15 | 4, 10, 20, 30 | 14, 24, 27, 29 |
+| With S picks | 0, 0, 0, 1 | 2, 5, 11, 19 | 12, 16, 21, 32 | 17, 27, 28, 30 |
+
+Trusting a vertical first pick to be P found one more of 17 on the tuning seeds, and flagged 3 of 874 healthy stations, so it was not kept.
+
 Gains were first judged by the amplitudes of picks. Those are a few times the sensor's noise, which differs 20-fold
 between models, so the limit had to be 25: it found all gains of 100, but 10% of the gains of 10. True peaks allow a
 limit of 6, and find 75% of those, and 82% of the gains of 0.1.

@@ -22,7 +22,7 @@ from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.protocol.health import Health
 from quakemesh.protocol.upload import UPLOAD_PATH, UPLOADS, Cursor, Upload
 from quakemesh.protocol.upload_encryption import decrypt_response, encrypt_request
-from quakemesh.protocol.upload_measurements import Measurements
+from quakemesh.protocol.upload_measurements import ROW_BYTES, Measurements
 from quakemesh.simulation.quake import compute_p_arrival_times, compute_s_arrival_times, draw_quake
 
 QUAKE_INTERVAL_RANGE_S = (20, 35)
@@ -31,7 +31,7 @@ _DRAIN_TIMEOUT_S = 150
 _CONNECTION_COUNT_MAX = 16_000
 _SIGNING_S_PER_PICK = 60e-6
 _HEALTH = Health(0.01, "ok", 3, None, 1, True, 0)
-_MEASURED_ROWS = bytes(12 * 9)
+_MEASURED_ROWS = bytes(12 * ROW_BYTES)
 _SCHEDULE = UploadSchedule()
 
 

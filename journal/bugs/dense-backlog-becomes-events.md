@@ -20,7 +20,16 @@
 - **Cost:** A second replay of each window with an uncertified quake. A true quake without a certificate stays provisional if most nodes around it never report
   again. With a third of them unknown, it was listed.
 - **Test:** `tests/catalog/review/test_unknown_liveness.py`.
-- **Open:** If a network consists only of 20 nodes that each pick every 3.6 s, no witness exists, and the noise still fits a wave by chance.
-  `test_backlog_of_a_few_very_noisy_nodes_makes_no_event` is expected to fail.
-  The review mutes nodes by the lenient limits for other networks' files. The live limits cut the events of four seeds from 14 to 5, all in the 20 s after
-  the nodes begin to pick together. That did not pass the test, and was not kept.
+
+## Without any witness
+
+If a network consists only of 20 nodes that each pick every 3.6 s, no silent witness exists, and the noise still fitted a wave: 3 and 11 events in two half hours.
+
+- **Cause:** All were in the first 200 s. The detector learns a site's false-trigger rate from its earlier picks, and each false event took its picks out of that count.
+- **Tried:** The live limits for muting a node cut the events of four seeds from 14 to 5.
+- **Fix:** The review also has the later picks. It measures the rate of the picks on no wave in the minute before and after an uncertified quake, and bounds the probability that the
+  higher rate supplies so many P picks. Its negative log was at most 8.4 for 15 noise events, and at least 13.1 for 73 quakes of swarms among 4 to 15 nodes. The limit is 11.
+- **Result:** In 50 new episodes (5 to 39 nodes that each pick every 2 to 20 s, for 1 to 3 minutes, without measurements), 1 event is listed instead of 71.
+  The review of 200 quakes in swarms missed as many as the live detector, 12.
+- **Test:** `test_backlog_of_a_few_very_noisy_nodes_makes_no_event`.
+- **Open:** That one event, among 27 nodes that picked every 19 s, scored 15.4.

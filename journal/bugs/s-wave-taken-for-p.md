@@ -14,6 +14,7 @@
   and 1 in 450 on the others.
 - **Tried:** without the limits on the residual and the sites, 15 of 550 single quakes in files got a second ID, against 4. Applying the rule for the distance to
   live picks hid a quake of a swarm, whose predecessor lost its S picks.
+- **Since then,** the catalog [stores the phase hints and updates](../stored-measurements.md), so what follows on picks files applies only to plain ones.
 - **Open:** where the P wave crosses the network too quickly for the slopes to differ: `outside` 8100037 and `real` 8100039 as picks files, and
   the vertical S waves of `real` 7700047 and 8100036.
 - **Test:** `tests/seismology/test_moveout.py`, with expected failures there and in `test_open_faults.py`.

@@ -61,10 +61,18 @@ def test_earlier_release_reads_the_frame_as_a_duplicate_of_its_pick():
     assert frame[10] == 0 and msgspec.msgpack.decode(frame[11:], type=Pick) == saved.pick
 
 
-async def test_running_node_logs_the_measurements_of_its_pick(tmp_path):
+async def test_running_node_logs_the_measurements_of_its_pick(tmp_path, monkeypatch):
+    updates, add_update = [], MeasurementCollector.add_update
+
+    def record_update(collector, update):
+        add_update(collector, update)
+        updates.append(update)
+
+    monkeypatch.setattr(MeasurementCollector, "add_update", record_update)
     configs = write_network(tmp_path)[:NODE_COUNT]
     async with run_quake(configs) as observers:
-        await wait_until(lambda: all(observer.deliveries and observer.saved_picks for observer in observers))
+        await wait_until(lambda: all(observer.saved_picks for observer in observers))
+        await wait_until(lambda: any(update.duration_s >= 1 for update in updates))
     durations_s = set()
     for config, observer in zip(configs, observers, strict=True):
         with contextlib.closing(PickLog(config.data_directory)) as log:
@@ -73,4 +81,4 @@ async def test_running_node_logs_the_measurements_of_its_pick(tmp_path):
         rows = [row for item in measured_picks for _, row in unpack_rows(item.pick, item.rows)]
         assert rows[0].frequency_hz > 0
         durations_s.update(row.duration_s for row in rows)
-    assert {0, 0.25, 0.5} <= durations_s
+    assert {0, 0.5, 1} <= durations_s
