@@ -7,6 +7,7 @@ from dataclasses import dataclass, field, replace
 
 from cachetools import LRUCache
 
+from quakemesh.mesh.liveness.connectivity import LinkMode
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.local_health import ATTEMPT_COUNT, TIMEOUT_S_MIN
 from quakemesh.mesh.local_member import LocalMember
@@ -20,8 +21,7 @@ from quakemesh.protocol.roster import Address
 _SCAN_TOLERANCE_S = 0.008
 _ATTEMPT_COUNT_MAX = 12
 _TRANSMISSION_COUNT_MAX = 32
-# Two transmissions then remain for the other paths to a peer.
-_PATH_TIMEOUT_SHARE = 1.5 / ATTEMPT_COUNT
+_ATTEMPT_INTERVAL_S = TIMEOUT_S_MIN / ATTEMPT_COUNT
 _PING = Ping()
 
 
@@ -46,6 +46,8 @@ class _Path:
     """A direct acknowledgement has replaced an earlier `relay`."""
     peer_epoch: EpochId | None = None
     peer_lacks_majority: bool = False
+    is_pipelined: bool = False
+    """The last two attempts of the present timeout were sent early, as probes."""
     transmissions: dict[int, _Transmission] = field(default_factory=dict)
     """The recent unacknowledged datagrams, by counter."""
 
@@ -63,11 +65,15 @@ class Channel:
         self._member = member
         self._links = links
         self._clock = scheduler.clock
+        self._scheduler = scheduler
         self._detector = detector
         self._pending: dict[int, dict[Hashable, _Transmission]] = {}
         self._paths: LRUCache[int, _Path] = LRUCache(PEER_COUNT_MAX)
         self._scan_timer = scheduler.create_timer(self._scan_pending)
-        links.get_path_timeout_s = lambda peer: _PATH_TIMEOUT_SHARE * detector.get_timeout_s(peer)
+        # Two transmissions then remain for the other paths to a peer.
+        links.get_path_timeout_s = lambda peer: (
+            detector.get_timeout_s(peer) / ATTEMPT_COUNT + _ATTEMPT_INTERVAL_S / 2
+        )
         self.loopback: deque[Message] = deque()
         self.stamp_announcement: Callable[[Announcement], Announcement] = lambda announcement: announcement
         """Returns the form in which an announcement is transmitted now."""
@@ -284,16 +290,51 @@ class Channel:
 
     def _handle_miss(self, peer: int, missed: list[_Transmission]) -> None:
         sent_time = max(transmission.sent_time for transmission in missed)
-        if self._detector.may_have_unread_ack(sent_time):
+        if self._detector.may_have_unread_ack(sent_time) or self._awaits_link_check(peer, sent_time):
             return
         miss_count = self._detector.record_miss(peer, sent_time, Ping in self._pending[peer])
+        path, now = self._get_path(peer), self._clock.monotonic
         if miss_count == ATTEMPT_COUNT:
             self._discard_pending(peer)
+        elif miss_count > 1 and path.is_pipelined:
+            departure_time = now - self._detector.health.base_round_trip_s
+            for item in missed:
+                self._pending[peer][item.key] = replace(item, sent_time=now, departure_time=departure_time)
         else:
             for transmission in missed:
                 self._retransmit(peer, transmission)
+        if miss_count == 1:
+            self._pipeline_attempts(peer, path)
         if miss_count:
             self.on_missed(peer, miss_count)
+
+    def _awaits_link_check(self, peer: int, sent_time: float) -> bool:
+        """A pipelined timeout must not end before this node knows whether its own link has failed."""
+        detector = self._detector
+        return (
+            detector.connectivity.link_mode is LinkMode.UNCERTAIN
+            and detector.is_overdue(peer)
+            and self._get_path(peer).is_pipelined
+            and self._clock.monotonic - sent_time < detector.get_timeout_s(peer) / ATTEMPT_COUNT
+        )
+
+    def _pipeline_attempts(self, peer: int, path: _Path) -> None:
+        """On a slow link, a timeout then takes two round trips instead of four, with as many attempts."""
+        detector, miss_time = self._detector, self._clock.monotonic
+        path.is_pipelined = detector.health.base_round_trip_s > _ATTEMPT_INTERVAL_S and not (
+            detector.health.is_congested
+            or detector.connectivity.is_isolated
+            or detector.is_suspected(peer)
+            or self._is_one_of_many(peer)
+        )
+
+        def send_probe() -> None:
+            if not detector.has_answered_since(peer, miss_time):
+                now = self._clock.monotonic
+                self._send_datagram(peer, path, _Transmission(Ping, _PING, now, now), path.relay)
+
+        for index in range(1, ATTEMPT_COUNT - 1) if path.is_pipelined else ():
+            self._scheduler.create_timer(send_probe).start(index * _ATTEMPT_INTERVAL_S)
 
     def _discard_pending(self, peer: int) -> None:
         """A peer that has just returned may have asked for a certificate that has not been sent even once."""
