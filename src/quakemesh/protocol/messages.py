@@ -248,6 +248,14 @@ class Announcement(_Record, frozen=True, tag=15):
     age_ms: Annotated[int, Meta(ge=0, le=AGE_MS_MAX)] | None = 0
     is_archived: bool = False
     is_untrusted: bool = False
+    is_vouched: bool = False
+    """It counts as a `TrustNotice`."""
+
+
+class TrustNotice(_Record, frozen=True, tag=41):
+    """From a replica to the tier below it: the sender acts on the emergency certificates of `event_id`."""
+
+    event_id: EventId
 
 
 class DeliveryReport(_Record, frozen=True, tag=40):
@@ -324,7 +332,14 @@ LeaderRequest = Prepare | Lead | Accept | AcceptReconfiguration
 LeaderReply = Promise | ReconfigurationAccepted | Reject | Endorsement
 CommitteeMessage = LeaderRequest | LeaderReply | Proposal | ShakingReport | Accepted
 GossipMessage = (
-    Announcement | DeliveryReport | Inventory | EpochUpdate | ArchiveNotice | ArchiveQuery | ArchivePage
+    Announcement
+    | TrustNotice
+    | DeliveryReport
+    | Inventory
+    | EpochUpdate
+    | ArchiveNotice
+    | ArchiveQuery
+    | ArchivePage
 )
 TestMessage = SilentTest | SilentTestReply
 Message = (

@@ -33,6 +33,8 @@ _GRID_DEPTH_MAX = 50  # 25 bisections per axis resolve about one meter.
 # removing a node does not reorder the others.
 _AGGREGATOR_POINT, _ASSOCIATOR_POINT, _COMMITTEE_POINT = 0.0, 0.5, 1.0
 
+_DISTRICT_TREE_DEGREE = 8
+
 Ranking = tuple[int, ...]
 
 
@@ -118,6 +120,11 @@ class Topology:
     def get_covering_districts(self, cell: int) -> list[int]:
         """Return the districts to which the aggregators of `cell` send summaries."""
         return [district for district, cells in enumerate(self._covered_cells) if cell in cells]
+
+    def list_child_districts(self, district: int) -> range:
+        """Return the children of `district` in the tree of all districts, whose root is district 0."""
+        first_child = district * _DISTRICT_TREE_DEGREE + 1
+        return range(len(self.district_cells))[first_child : first_child + _DISTRICT_TREE_DEGREE]
 
     def get_adjacent_districts(self, district: int) -> list[int]:
         return sorted({self._cell_districts[cell] for cell in self._covered_cells[district]} - {district})

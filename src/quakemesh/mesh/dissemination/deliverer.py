@@ -44,6 +44,7 @@ class Deliverer:
         self._warnings, self._delivered = WarningTable(), AppliedTable()
         self._delivery_timer = scheduler.create_timer(self._emit_pending_deliveries)
         self._catch_up_timer = scheduler.create_timer(self._finish_catch_up)
+        self.on_trusted: Callable[[TableEntry], None] = lambda entry: None
         channel.on_announced = self._handle_acknowledgement
 
     def has_delivered(self, event_id: str) -> bool:
@@ -92,6 +93,8 @@ class Deliverer:
             self._delivery_timer.start(_SIGNER_DELIVERY_DELAY_S_MAX)
         else:
             self.emit_delivery(entry)
+        if entry.is_emergency:
+            self.on_trusted(entry)
         self._relay.relay_entry(entry)
 
     def emit_delivery(self, entry: TableEntry) -> None:

@@ -1,4 +1,4 @@
-"""Delivers an emergency certificate once this member's own probes miss the regular majority."""
+"""Delivers an emergency certificate once this member, or two replicas above it, miss the regular majority."""
 
 from collections.abc import Callable, Iterable
 
@@ -7,6 +7,7 @@ from quakemesh.mesh.dissemination.deliverer import Deliverer
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.dissemination.table_entry import TableEntry
+from quakemesh.mesh.dissemination.trust_notices import REQUIRED_SENDER_COUNT, TrustNotices
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
@@ -14,7 +15,7 @@ from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.protocol.messages import Announcement, Role, TrustNotice
 
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.5
@@ -52,23 +53,38 @@ class EmergencyTrust:
         self._exchange_count = 0
         self._exchange_timer = scheduler.create_timer(self._exchange_with_committee)
         self._review_timer = scheduler.create_timer(self._review_relayed_entries)
+        self._consult_timer = scheduler.create_timer(self._consult_for_unconfirmed_entries)
+        self._notices = TrustNotices(member, scheduler.clock, channel, detector, routes)
+        deliverer.on_trusted = self._notices.send_notices
+
+    def handle_notice(self, sender: int, notice: TrustNotice) -> None:
+        self._notices.add_notice(sender, notice.event_id)
+        self._deliver_vouched_entries()
 
     def handle_announcement(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
         """A sender that acts on an emergency certificate misses the majority, and relays no regular one."""
+        if announcement.is_vouched and not entry.is_trusted:
+            self.handle_notice(sender, TrustNotice(entry.alert.event_id))
         if not (entry.is_trusted or announcement.is_untrusted):
             entry.is_relayed_by_replica |= self._routes.is_own_replica(sender)
             self._exchange_timer.start(2 * self._detector.health.timeout_s)
             self._review_timer.start(_EXCHANGE_INTERVAL_S)
 
-    def review_entry(self, entry: TableEntry, sender: int) -> None:
-        if self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
+    def review_entry(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
+        if announcement.is_vouched:
+            self._notices.add_notice(sender, entry.alert.event_id)
+        sender_count = self._notices.count_senders(entry.alert.event_id)
+        if sender_count >= REQUIRED_SENDER_COUNT or self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
             self._deliverer.deliver_entry(entry)
+        elif sender_count and not self._member.has_upper_role:
+            # The second notice is probably on its way, and the probes of a whole city would delay it.
+            self._consult_timer.start(self._detector.health.answer_delay_s)
         elif self._member.cell is not None or sender not in self._member.chain.current.members:
             self.consult_committee(entry)
 
     def handle_results(self) -> None:
         """Relay once the majority is silent, so that the timeouts of all tiers run in parallel."""
-        if self._quorum.count_answering_members() >= self._member.chain.current.majority:
+        if not self._quorum.is_majority_silent():
             return
         for entry in self._events:
             if not entry.is_trusted and entry.can_start_warning(self._clock) and self._may_trust(entry):
@@ -76,6 +92,7 @@ class EmergencyTrust:
 
     def handle_suspects_changed(self) -> None:
         """Trust the stored emergency certificates if the regular majority has just proved unreachable."""
+        self._deliver_vouched_entries()
         untrusted = [entry for entry in self._events if not entry.is_trusted and self._may_trust(entry)]
         if untrusted and self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
             self._deliver_entries(untrusted)
@@ -92,6 +109,21 @@ class EmergencyTrust:
             map(self._deliverer.has_delivered, alert.related_event_ids)
         ):
             self._quorum.request_results(_PROBE_AGE_S_MAX)
+
+    def _deliver_vouched_entries(self) -> None:
+        if entries := [
+            entry
+            for entry in self._events
+            if not entry.is_trusted
+            and entry.has_authority
+            and self._notices.count_senders(entry.alert.event_id) >= REQUIRED_SENDER_COUNT
+        ]:
+            self._deliver_entries(entries)
+
+    def _consult_for_unconfirmed_entries(self) -> None:
+        for entry in self._events:
+            if entry.has_authority and not entry.is_trusted:
+                self.consult_committee(entry)
 
     def _exchange_with_committee(self) -> None:
         """Give the majority the certificates that this member has refused, and fetch the regular ones."""

@@ -43,6 +43,7 @@ from quakemesh.protocol.messages import (
     Heartbeat,
     Inventory,
     Role,
+    TrustNotice,
 )
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
@@ -125,6 +126,8 @@ class Gossip:
                 self._handle_announcement(sender, message)
             case DeliveryReport():
                 self._relay.cell_relay.shared_delivery.handle_report(sender, message)
+            case TrustNotice():
+                self._emergency_trust.handle_notice(sender, message)
             case ArchiveQuery():
                 self._archive_server.handle_query(sender, message)
                 # A node without an archive must still fetch what its descendants need.
@@ -309,7 +312,7 @@ class Gossip:
                 self._repair.send_inventory(sender)
             self._deliverer.deliver_entry(entry)
         else:
-            self._emergency_trust.review_entry(entry, sender)
+            self._emergency_trust.review_entry(entry, sender, announcement)
             self._emergency_trust.handle_announcement(entry, sender, announcement)
         if self._events.find_entry(certificate) is None:
             # The table evicted `entry` at once, so its archived record lacks the trust that it has gained.

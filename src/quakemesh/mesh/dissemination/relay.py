@@ -23,7 +23,6 @@ from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Role
 from quakemesh.protocol.topology import REPLICA_COUNT
 
-_DISTRICT_TREE_DEGREE = 8
 _SENDER_SILENCE_S_MAX = 3.0
 _CELL_BURST_S = 0.24  # 30 certificates at 1 Mbit/s
 
@@ -80,8 +79,7 @@ class Relay:
     def _relay_from_district(self, entry: TableEntry, district: int) -> None:
         topology = self._member.roster.topology
         # The tree bounds the hop count; the adjacent districts route around a failed branch.
-        first_child = district * _DISTRICT_TREE_DEGREE + 1
-        children = range(len(topology.district_cells))[first_child : first_child + _DISTRICT_TREE_DEGREE]
+        children = topology.list_child_districts(district)
         position = self._routes.get_district_route(district).get_own_position()
         self._announce_to_districts([*children, *topology.get_adjacent_districts(district)], entry, position)
         self._announce_to_districts([district], entry)

@@ -19,6 +19,10 @@ class QuorumMonitor:
     def count_answering_members(self) -> int:
         return sum(map(self._detector.is_answering, self._member.chain.current.members))
 
+    def is_majority_silent(self) -> bool:
+        """Like `is_majority_missing`, but one missed transmission is enough."""
+        return self.count_answering_members() < self._member.chain.current.majority
+
     def has_majority_answered_since(self, start_time: float) -> bool:
         epoch = self._member.chain.current
         answered_count = sum(

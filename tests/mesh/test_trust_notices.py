@@ -1,0 +1,60 @@
+"""Two replicas vouch for an emergency event to the tier below them, and to nobody else."""
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.protocol.messages import Announcement, Role, TrustNotice
+from quakemesh.simulation.scenario import KillFault
+from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
+from support.mesh.impostor import Impostor, Signers
+
+LOSSLESS_LINKS = replace(LINKS, loss=0)
+
+
+def send_forgery(cluster, senders, vouched_id="forged"):
+    """Return the members that are warned, although the committee answers."""
+    keys, impostors = Signers(cluster), [Impostor(cluster, sender) for sender in senders]
+    cluster.run_until(8)
+    receivers = [member for member in cluster.members if member not in (*senders, *keys.members)]
+    for impostor in impostors:
+        impostor.send_message(receivers, TrustNotice(vouched_id))
+    impostors[0].send_message(
+        receivers, Announcement(Role.MEMBER, keys.forge_certificate(keys.forge_alert()))
+    )
+    cluster.run_for(3)
+    return {member for member in receivers if cluster.list_receipts(member)}
+
+
+@pytest.mark.parametrize(
+    ("ranks", "vouched_id"), [((0,), "forged"), ((0, 3), "forged"), ((3, 4, 5), "forged"), ((0, 1), "other")]
+)
+def test_notices_of_fewer_than_two_aggregators_warn_nobody(ranks, vouched_id):
+    cluster = ScriptedCluster(quakes=(), links=LOSSLESS_LINKS)
+    ranking = cluster.roster.topology.rank_aggregators(0)
+    assert send_forgery(cluster, [ranking[rank] for rank in ranks], vouched_id) == set()
+
+
+def test_two_aggregators_are_believed_only_by_the_ordinary_nodes_of_their_cell():
+    cluster = ScriptedCluster(quakes=(), node_count=80, links=LOSSLESS_LINKS)
+    ranking = cluster.roster.topology.rank_aggregators(0)
+    expected = set(ranking).intersection(cluster.ordinary_nodes).difference(Signers(cluster).members)
+    assert send_forgery(cluster, ranking[:2]) == expected != set()
+
+
+def test_associator_and_aggregator_do_not_add_up():
+    cluster = ScriptedCluster(quakes=(), links=LOSSLESS_LINKS)
+    senders = [cluster.list_holders(role)[0] for role in ("aggregator", "associator")]
+    assert send_forgery(cluster, senders) == set()
+
+
+def test_ordinary_nodes_are_warned_without_probing_a_lost_committee():
+    cluster = ScriptedCluster(node_count=80, links=LOSSLESS_LINKS)
+    cluster.add_fault(KillFault(at_s=FIRST_P_S), cluster.committee)
+    topology = cluster.roster.topology
+    nodes = set(cluster.ordinary_nodes).difference(topology.committee_ranking[:30])
+    sent = [cluster.record_datagrams(node) for node in nodes]
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 5)
+    assert cluster.get_warning_counts(nodes) == {1}
+    probed_peers = {item.peer for datagrams in sent for item in datagrams if item.message_type == "Ping"}
+    assert probed_peers.isdisjoint(cluster.committee)
