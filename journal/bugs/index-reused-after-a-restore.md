@@ -33,6 +33,14 @@ move. A pick that release 0.2 archived cannot be compared, so its copy is kept a
 a duplicate was rejected, because it could discard a different one. After a rollback to 0.2, a repeated upload of a newly archived pick is listed there too.
 
 **Remaining:** A subscriber, such as the one in `network drill`, logs "cannot verify an event" if a gateway replays a past alert of such a committee. Its key
-directory has no former indexes. That test is expected to fail.
+directory has no former indexes. That test is expected to fail. The recovery resets the committee, so no later alert is affected.
+
+**Why it waits for member IDs that derive from keys:** A subscriber must learn which key an epoch meant by an index, and no signature of the lost timeline says so. Epochs, votes and the root's appointment all name indexes.
+
+| Source of that key | Why not |
+|---|---|
+| The vote carries its key | Nothing binds that key to the epoch's index, so any member could claim a committee member's. |
+| The key directory lists former indexes, or the keys of past epochs | The restored server can derive those only from the former indexes. It would be a fifth repair that depends on reused indexes, in a public format that clients must then read for good. |
+| Epochs and their changes name keys | It is sound, and is the redesign itself: every appointment, endorsement, vote and revocation changes, and an epoch grows by 160 bytes in each certificate. Certificates that are stored today would still have only indexes. |
 
 **Test:** `test_records_of_an_index_do_not_pass_to_another_key`, and the tests of a recovered member beside it.
