@@ -7,10 +7,15 @@
 - **Not chosen:** giving a new detector the old picks. That is a failover, whose backlog is judged less well than live picks.
 - **Result:** with 24 nodes, a round trip of 250 ms and a reset of the committee 0.2 to 1.1 s after the first P wave (10 new seeds, 4 delays each), 3 of 40 alerts are late, against 5,
   and the p90 is 1.43 s, against 1.57 s (at 7a496e8). With an ordinary new roster none was late, before or after.
-- **Open:** a reset during the decision can still be late on such links. In the traced case (1.71 s) the associators proposed again within 1 ms, but the appointed leader got
-  the roster 0.45 s after them, and then needed two round trips. Offering a reset to its members first was not tried.
+- **A second cause:** in a traced case of 1.71 s, the appointed leader got the roster 0.45 s after the associators. A new committee needs the promises of all five, and a member without the roster still acknowledges,
+  so the others waited half a timeout for its turn, and again for its promise. They now pass over a member whose acknowledgement names an older epoch. Gateways and the upper roles also offer a new roster to the
+  committee first, and twice, since they may have no recent link to it. Of 18 resets from 0.6 s before to 1 s after the first P wave, 3 were late before, by up to 0.21 s, and 1 after, by 0.05 s. Runs with other losses took up to 2.2 s before the first change.
+- **Tried:** Offering first, alone, made the traced case pass by luck: its member had lost a datagram. A request timeout that follows the round trip halved the duplicates, but 6 of 18 were late, since a loss then costs more.
+  A budget for the appointed members alone gained nothing.
+- **Open:** the old committee stops when it has the roster, and the new one needs 2.5 round trips from then, or 3.5 if its first member lacks the roster. Letting the old one finish would need receivers to accept an emergency
+  certificate of an epoch that is lost for good.
 - **A wrong guess:** the false alert of seed 86001134 vanished with this fix, and returned with later changes. Three associators that have tracked the quake from its start confirm 17 picks
   7 s after its onset. So that is [noise in a coda](noise-in-a-coda.md), and the seed still fails.
 - **A fault of the fix:** a late node that was enrolled during a quake raised a `KeyError` in the kept detector, which now ignores it.
 - **Cost:** a node that is enrolled or moved during a swarm counts only after a minute without a quake.
-- **Test:** `tests/mesh/test_roster_during_quake.py`, and `test_alert_is_in_time_when_a_lost_committee_is_reset_on_slow_links`, one case of which is expected to fail.
+- **Test:** `tests/mesh/test_roster_during_quake.py`, and the tests of a reset in `tests/mesh/test_membership.py`, one case of which may fail.

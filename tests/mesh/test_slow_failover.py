@@ -15,12 +15,32 @@ from support.mesh.impostor import Impostor, Signers
 IS_LATE = pytest.mark.xfail(reason="a failover needs several timeouts", raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize("round_trip_ms", [80, 180, pytest.param(300, marks=IS_LATE)])
+@pytest.mark.parametrize("round_trip_ms", [80, 180, 300])
 def test_alert_is_in_time_without_the_committee_on_slow_links(round_trip_ms):
     cluster = ScriptedCluster(node_count=30, links=replace(LINKS, round_trip_ms=round_trip_ms))
     cluster.add_fault(KillFault(at_s=FIRST_P_S + 0.5), cluster.committee[:3])
     cluster.start_sensors()
     cluster.assert_promises()
+
+
+def test_timeout_on_a_slow_link_takes_two_round_trips_and_four_attempts():
+    cluster = ScriptedCluster(quakes=(), links=replace(LINKS, round_trip_ms=300, jitter_ms=0, loss=0))
+    cluster.run_until(8)
+    node, peer = cluster.get_node(cluster.committee[0]), cluster.ordinary_nodes[0]
+    cluster.hosts[peer].kill()
+    datagrams = cluster.record_datagrams(node.node_index)
+
+    def send_probe(node, now):
+        node._begin_input(now)
+        node._channel.send_probe(peer)
+        return node._finish_input()
+
+    cluster.hosts[node.node_index].apply_input(send_probe)
+    cluster.run_for(0.8)
+    assert not node._detector.is_suspected(peer)
+    cluster.run_for(0.1)
+    assert node._detector.is_suspected(peer)
+    assert sum(datagram.peer == peer for datagram in datagrams) == 4
 
 
 @pytest.mark.parametrize("slowdown", [1, pytest.param(16, marks=IS_LATE)])

@@ -30,6 +30,7 @@ from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import LocalMember
+from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.messages import (
@@ -51,6 +52,8 @@ RETENTION_S = 120.0
 _BALLOT_TICK_MS = 50
 # These are multiples of the timeout, counted from the latest answer to a request.
 _EXCLUSION_RATIO = 0.5
+# One retransmission. Unlike the exclusion of a voter, this one repeats no round.
+_URGENT_PROMISE_RATIO = 0.25
 _STALL_RATIO = 2.0
 
 
@@ -64,6 +67,7 @@ class Driver:
         channel: Channel,
         detector: FailureDetector,
         quorum: QuorumMonitor,
+        phase: PhaseTracker,
         routes: Routes,
         events: EventTable,
         witnesses: Witnesses,
@@ -76,7 +80,7 @@ class Driver:
         self._events = events
         self._witnesses = witnesses
         self._replica = Replica(member.node_index, Acceptor(boot_id, member.chain.current))
-        self._election = Election(self._replica, clock, detector, quorum, routes)
+        self._election = Election(self._replica, clock, channel, detector, quorum, phase, routes)
         self._merger = ArchiveMerger(member, clock, channel, events)
         self._filter = RequestFilter(
             self._replica, self._election, planner, self._merger, clock, quorum, routes
@@ -102,8 +106,8 @@ class Driver:
         is_waiting = self._filter.has_requests or self._election.is_awaiting_turn or bool(self._answer_times)
         return is_planning or is_waiting
 
-    def has_regular_leader(self) -> bool:
-        return self._election.has_leader(is_emergency=False)
+    def has_leader(self, is_emergency: bool) -> bool:
+        return self._election.has_leader(is_emergency)
 
     def handle_request(self, sender: int, request: LeaderRequest) -> None:
         if sender != request.ballot.leader:
@@ -151,6 +155,8 @@ class Driver:
     def propose_alerts(self) -> None:
         replica, leader = self._replica, self._replica.leader
         if leader is None or not leader.is_prepared:
+            return
+        if not self._election.may_propose(leader.epoch, self._clock.monotonic - self._quake_time):
             return
         issuer_id = compute_issuer_id(leader.epoch, leader.ballot)
         records, is_emergency = replica.list_records(), leader.epoch.emergency
@@ -201,7 +207,7 @@ class Driver:
         replica, now = self._replica, self._clock.monotonic
         if replica.acceptor.epoch != self._member.chain.current:
             replica.change_epoch(self._member.chain.current)
-            self._election.forget_leader()
+            self._election.handle_epoch_changed()
             self._epoch_time = now
         is_recovering = not replica.acceptor.is_voter and replica.node_index in replica.acceptor.epoch.members
         if is_recovering and now - self._epoch_time >= RETENTION_S:
@@ -253,8 +259,11 @@ class Driver:
             if timeout_count >= _STALL_RATIO:
                 self._replica.step_down()
             elif request.epoch.emergency or isinstance(request, Prepare):
-                is_late = timeout_count >= _EXCLUSION_RATIO
-                if failed := [member for member in missing if is_late or self._detector.is_overdue(member)]:
+                is_urgent = isinstance(request, Prepare) and self._quake_time < math.inf
+                is_late = timeout_count >= (_URGENT_PROMISE_RATIO if is_urgent else _EXCLUSION_RATIO)
+                if failed := [
+                    member for member in missing if is_late or self._election.is_absent(member, request.epoch)
+                ]:
                     self._execute_outputs(self._replica.exclude_members(failed))
 
     def _list_open_phases(self, leader: Leader) -> list[tuple[LeaderRequest, list[int]]]:

@@ -11,8 +11,10 @@ from typing import NamedTuple
 
 from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.consensus.core.replica import Replica
+from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
+from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Ballot, Epoch
 from quakemesh.protocol.votes import NULL_BALLOT
@@ -45,24 +47,37 @@ class Election:
         self,
         replica: Replica,
         clock: Clock,
+        channel: Channel,
         detector: FailureDetector,
         quorum: QuorumMonitor,
+        phase: PhaseTracker,
         routes: Routes,
     ) -> None:
         self._replica = replica
         self._clock = clock
+        self._channel = channel
         self._detector = detector
         self._quorum = quorum
+        self._phase = phase
         self._routes = routes
         self._term = _NO_TERM
         self._vacancy_time = math.inf
+        self._epoch_time = clock.monotonic
 
     @property
     def is_awaiting_turn(self) -> bool:
         return self._vacancy_time < math.inf
 
-    def forget_leader(self) -> None:
-        self._term = _NO_TERM
+    def handle_epoch_changed(self) -> None:
+        self._term, self._epoch_time = _NO_TERM, self._clock.monotonic
+
+    def is_absent(self, member: int, epoch: Epoch) -> bool:
+        """A member that still lacks a regular `epoch` acknowledges its requests, but cannot answer them."""
+        peer_epoch = None if epoch.emergency else self._channel.get_peer_epoch(member)
+        is_behind = peer_epoch is not None and peer_epoch.number < epoch.number
+        return self._detector.is_overdue(member) or (
+            is_behind and self._detector.has_answered_since(member, self._epoch_time)
+        )
 
     def get_timeout_s(self) -> float:
         """Return the failure detector's timeout for most regular members."""
@@ -100,6 +115,10 @@ class Election:
     def is_stalled(self, quake_wait_s: float) -> bool:
         return quake_wait_s > _STALL_RATIO * self.get_timeout_s()
 
+    def may_propose(self, epoch: Epoch, quake_wait_s: float) -> bool:
+        """An emergency ballot can be prepared before the regular majority has timed out."""
+        return not epoch.emergency or self._quorum.is_majority_missing() or self.is_stalled(quake_wait_s)
+
     def select_epoch(self, quake_wait_s: float, lacks_certificate: bool) -> Epoch | None:
         """Return the epoch that should have a leader, if any. Without a quake, `quake_wait_s` is negative."""
         regular, leader = self._replica.acceptor.epoch, self._replica.leader
@@ -111,11 +130,16 @@ class Election:
             and (stable_epoch := self._select_epoch_without_flapping())
         ):
             return current or stable_epoch
-        if not self._quorum.is_majority_missing():
-            return regular
         is_quake_waiting = quake_wait_s >= 0
+        # The ballot is then prepared while the timeout runs.
+        is_at_risk = (
+            is_quake_waiting and not self._detector.health.is_congested and self._quorum.is_majority_silent()
+        )
+        if not (is_at_risk or self._quorum.is_majority_missing()):
+            return regular
         outage_s = sorted(map(self._detector.get_outage_s, regular.members))[regular.majority - 1]
-        if not (is_quake_waiting or current or outage_s >= self.get_timeout_s()):
+        is_quake_possible = is_quake_waiting or self._phase.current is Phase.DETECTING
+        if not (is_quake_possible or current or outage_s >= self.get_timeout_s()):
             return None
         age_s_max = _URGENT_ANSWER_AGE_S_MAX if is_quake_waiting else LEADER_TIMEOUT_S
         members = self._routes.get_committee_route().find_responders(age_s_max)
@@ -163,7 +187,7 @@ class Election:
         if previous in members and self._term.is_emergency == epoch.emergency:
             start = members.index(previous) + 1
             members = members[start:] + members[:start]
-        answering = [member for member in members if not self._detector.is_overdue(member)]
+        answering = [member for member in members if not self.is_absent(member, epoch)]
         if len(answering) < epoch.majority or self._replica.node_index not in answering:
             return None
         return answering.index(self._replica.node_index)

@@ -17,7 +17,7 @@ from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.phase import PhaseTracker
+from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.activation import RoleActivation
 from quakemesh.mesh.roles.role import RoleMachine
 from quakemesh.mesh.roles.routing import Routes
@@ -84,6 +84,7 @@ class CommitteeMember(RoleMachine):
             channel,
             detector,
             quorum,
+            phase,
             routes,
             events,
             witnesses,
@@ -111,7 +112,7 @@ class CommitteeMember(RoleMachine):
         self.handle_events_changed()
 
     def can_vote(self) -> bool:
-        return self._driver.has_regular_leader()
+        return self._driver.has_leader(is_emergency=False)
 
     def handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         if heartbeat.is_urgent:
@@ -212,7 +213,9 @@ class CommitteeMember(RoleMachine):
         route.recheck_suspects()
         self._driver.send_lead()
         self._endorsements.record_outages()
-        if self._driver.has_regular_leader() and (endorsement := self._endorsements.build_endorsement()):
+        if self._driver.has_leader(is_emergency=False) and (
+            endorsement := self._endorsements.build_endorsement()
+        ):
             self._channel.send(self._driver.leader_index, endorsement)
         self._step_timer.start()
 
@@ -227,5 +230,11 @@ class CommitteeMember(RoleMachine):
             self._step_timer.start(_BUSY_INTERVAL_S / 4)
         else:
             self._driver.propose_alerts()
-        if is_quake_waiting or self._driver.is_busy:
+        # An emergency ballot that is prepared during the detection saves the alert one round trip.
+        needs_leader = (
+            is_emergency
+            and self._phase.current is Phase.DETECTING
+            and not self._driver.has_leader(is_emergency=True)
+        )
+        if is_quake_waiting or needs_leader or self._driver.is_busy:
             self._step_timer.start(_BUSY_INTERVAL_S)

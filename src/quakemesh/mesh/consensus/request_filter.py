@@ -85,7 +85,8 @@ class RequestFilter:
         # A majority can answer and still be unable to vote, for example while a revocation spreads.
         if self._election.is_stalled(quake_wait_s) or not has_standbys(epoch, regular):
             return True
-        if not self._quorum.is_majority_missing():
+        # The leader has waited for a whole timeout, or will before it proposes.
+        if not self._quorum.is_majority_silent():
             return False
         # Better candidates that only the leader cannot reach would issue a second ID in their own epoch.
         best = self._routes.get_committee_route().list_best_answering(RESULT_AGE_S_MAX)

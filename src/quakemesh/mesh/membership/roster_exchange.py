@@ -97,6 +97,9 @@ class RosterExchange:
         committee = self._chain.current.members if addresses_committee else ()
         for peer in (*committee, *peers[-_OFFERED_PEER_COUNT_MAX:]):
             self._send_offer(peer)
+        # Offers are not acknowledged, and a lost one would delay that ballot by two round trips.
+        for peer in set(committee) - {table.node_index}:
+            self._channel.send_to_member(peer, RosterOffer.from_roster(table.roster))
 
     def send_introductions(self, suspects: Iterable[int]) -> None:
         """Offer the roster to a few earlier members that may be silent because theirs lacks this node."""
