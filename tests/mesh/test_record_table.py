@@ -6,8 +6,8 @@ from quakemesh.protocol.observations import pack_observation
 from quakemesh.seismology.types import Observation
 
 
-def build_items(node_indexes, duration_s=0.0):
-    records = (pack_observation(Observation(node, 100.0, 0.1, 0.9, duration_s)) for node in node_indexes)
+def build_items(node_indexes, duration_s=0.0, peak=0.1):
+    records = (pack_observation(Observation(node, 100.0, peak, 0.9, duration_s)) for node in node_indexes)
     return dict(iterate_items(b"".join(records)))
 
 
@@ -18,6 +18,13 @@ def test_table_stores_only_new_picks_and_later_updates():
     assert table.add_items(update.items()) == update
     assert table.add_items(build_items([1, 2, 3]).items()) == build_items([3])
     assert table.to_dict() == build_items([1, 3]) | update
+
+
+def test_update_replaces_a_trigger_whose_whitened_peak_is_higher():
+    table, trigger, update = RecordTable(), build_items([1], peak=3.0), build_items([1], duration_s=0.25)
+    table.add_items(trigger.items())
+    assert table.add_items(update.items()) == update
+    assert table.add_items(trigger.items()) == {}
 
 
 def test_full_table_evicts_its_oldest_pick():

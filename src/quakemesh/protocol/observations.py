@@ -2,8 +2,8 @@
 
 The arrival time is stored in milliseconds modulo 65,536 and decoded against a reference time in the
 message. An unchanged observation therefore has the same bytes in every message, and a receiver finds the
-new ones without decoding. The records of one pick sort by peak amplitude and then by duration, so a later
-update is the greater. Amplitudes are logarithmic, in steps of 7%.
+new ones without decoding. `rank_value` orders the records of one pick, so that a later update is the
+greater. Amplitudes are logarithmic, in steps of 7%.
 
 One field holds the level, in steps of 26%, and the duration. Stored records that predate levels read as level
 0.
@@ -78,6 +78,14 @@ def pack_report(report: PickReport) -> bytes:
     amplitudes = (report.duration_s, report.recent_amplitude, report.frequency_hz, pick.peak_amplitude)
     onset = (pick.node_index, pick.arrival_time, report.peak_amplitude, pick.quality)
     return pack_observation(Observation(*onset, *amplitudes, report.phase_hint, report.level))
+
+
+def rank_value(value: bytes) -> tuple[bool, bytes]:
+    """Order the records of one pick by `value`, their bytes after the key: the trigger, then by peak.
+
+    A trigger in a coda is measured on the whitened signal, so its peak can exceed that of every update.
+    """
+    return value[1:3] != b"\0\0", value
 
 
 def read_node_index(record: bytes) -> int:

@@ -14,7 +14,7 @@ from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.record_table import RECORD_COUNT_MAX, RecordItem, RecordTable, iterate_items
 from quakemesh.mesh.roles.route import Route
 from quakemesh.protocol.messages import Summary
-from quakemesh.protocol.observations import pack_observation, unpack_observation
+from quakemesh.protocol.observations import pack_observation, rank_value, unpack_observation
 from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.types import PICK_AGE_S_MAX, BoolArray, Observation
 
@@ -133,7 +133,7 @@ class CellView:
             for table in tables:
                 self._changed_items |= table
         agreed_items = [
-            (key, sorted(values)[-required_agreement])
+            (key, sorted(values, key=rank_value)[-required_agreement])
             for key in self._changed_items
             if len(values := [table[key] for table in tables if key in table]) >= required_agreement
         ]

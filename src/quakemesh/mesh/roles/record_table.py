@@ -5,14 +5,14 @@ from collections.abc import Callable, Iterable
 from itertools import chain
 
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.observations import OBSERVATION_BYTES, PICK_KEY_BYTES, split_records
+from quakemesh.protocol.observations import OBSERVATION_BYTES, PICK_KEY_BYTES, rank_value, split_records
 
 RECORD_COUNT_MAX = 128
 
 _ITEM = struct.Struct(f"{PICK_KEY_BYTES}s{OBSERVATION_BYTES - PICK_KEY_BYTES}s")
 
 RecordItem = tuple[bytes, bytes]
-"""A record in two parts: the key that identifies its pick, and a value that grows with each update."""
+"""A record in two parts: the key that identifies its pick, and a value whose rank grows with each update."""
 
 
 def iterate_items(records: bytes) -> Iterable[RecordItem]:
@@ -37,7 +37,8 @@ class RecordTable:
         """Store and return those `items` that are new picks or later updates."""
         values, changes = self.to_dict(), {}
         for key, value in items:
-            if value > values.get(key, b""):
+            previous = values.get(key)
+            if previous is None or (value != previous and rank_value(value) > rank_value(previous)):
                 values[key] = changes[key] = value
         if changes:
             data = b"".join(chain.from_iterable(values.items()))
