@@ -137,12 +137,7 @@ class Detector:
 
     def set_late(self, node_indexes: IndexArray, late_nodes: set[int]) -> None:
         """Record which of `node_indexes` work, but pick too late for their silence to count."""
-        # A detector outlives its roster during a quake, so its cells can have nodes that it does not cover.
-        late_nodes = {node for node in late_nodes if self._sites.get_site(node) is not None}
-        if late_nodes or self._sites.late_nodes:
-            site_count = self._sites.count_working_sites()
-            self._sites.late_nodes = self._sites.late_nodes.difference(node_indexes.tolist()) | late_nodes
-            self._has_late_site_failed |= self._sites.count_working_sites() < site_count
+        self._has_late_site_failed |= self._sites.set_late(node_indexes, late_nodes)
 
     def set_known_events(self, solutions: Sequence[Solution], cancelled: Sequence[Solution] = ()) -> None:
         """Replace the certified events, whose S waves and coda must not be taken for new quakes.

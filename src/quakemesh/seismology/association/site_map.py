@@ -90,7 +90,9 @@ class SiteMap:
         self._node_rows = {node: row for row, node in enumerate(node_indexes.tolist())}
         self._is_node_live = np.ones(len(node_indexes), dtype=np.bool_)
         self.muted_nodes: set[int] = set()
-        self.late_nodes: set[int] = set()
+        self._late_nodes: set[int] = set()
+        self._is_node_late = np.zeros(len(node_indexes), dtype=np.bool_)
+        self._has_late_node: BoolArray = np.zeros(self.site_count, dtype=np.bool_)
         self.node_counts = np.bincount(self._node_sites)
         self.is_live: BoolArray = np.ones(self.site_count, dtype=np.bool_)
         self.live_site_count = self.site_count
@@ -130,17 +132,31 @@ class SiteMap:
             self._update_live_sites()
         return has_changed
 
+    def set_late(self, node_indexes: IndexArray, late_nodes: set[int]) -> bool:
+        """Record which of the covered `node_indexes` are late. Return whether fewer sites now work."""
+        timely_nodes = self._late_nodes.intersection(node_indexes.tolist()) - late_nodes
+        # A detector outlives its roster during a quake, so its cells can have nodes that it does not cover.
+        changed_nodes = timely_nodes | set(
+            filter(self._node_rows.__contains__, late_nodes - self._late_nodes)
+        )
+        if not changed_nodes:
+            return False
+        site_count = self.count_working_sites()
+        self._late_nodes ^= changed_nodes
+        self._is_node_late[[self._node_rows[node] for node in changed_nodes]] ^= True
+        self._has_late_node = self._mark_unmuted_sites(self._is_node_late)
+        return self.count_working_sites() < site_count
+
     def count_working_sites(self) -> int:
         """Return the number of sites that would pick a quake, in time or late."""
-        late_sites = set(map(self.get_site, self.late_nodes - self.muted_nodes))
-        return self.live_site_count + sum(site is not None and not self.is_live[site] for site in late_sites)
+        return int(np.count_nonzero(self.is_live | self._has_late_node))
 
     @contextmanager
     def exclude_late_sites(self, picked_sites: IndexArray) -> Iterator[None]:
         """Count the late sites outside `picked_sites` as not live, unless most of those are late too."""
         previous = self.is_live, self.live_site_count
-        if self.late_nodes:
-            is_live = self._mark_live_sites(self.muted_nodes | self.late_nodes)
+        if self._late_nodes:
+            is_live = self._mark_unmuted_sites(self._is_node_live & ~self._is_node_late)
             if 2 * np.count_nonzero(is_live[picked_sites]) >= len(picked_sites):
                 is_live[picked_sites] = self.is_live[picked_sites]
                 self.is_live, self.live_site_count = is_live, int(np.count_nonzero(is_live))
@@ -153,6 +169,7 @@ class SiteMap:
         """A muted node counts as not live, whatever `set_live` says."""
         if is_muted != (node_index in self.muted_nodes):
             self.muted_nodes ^= {node_index}
+            self._has_late_node = self._mark_unmuted_sites(self._is_node_late)
             self._update_live_sites()
 
     def find_neighbors(self, sites: IndexArray) -> tuple[IndexArray, FloatArray]:
@@ -171,10 +188,10 @@ class SiteMap:
         return neighbors, np.sqrt(east**2 + north**2, dtype=np.float64)
 
     def _update_live_sites(self) -> None:
-        self.is_live = self._mark_live_sites(self.muted_nodes)
+        self.is_live = self._mark_unmuted_sites(self._is_node_live)
         self.live_site_count = int(np.count_nonzero(self.is_live))
 
-    def _mark_live_sites(self, excluded_nodes: set[int]) -> BoolArray:
-        is_counted = self._is_node_live.copy()
-        is_counted[[self._node_rows[node] for node in excluded_nodes]] = False
+    def _mark_unmuted_sites(self, is_node_marked: BoolArray) -> BoolArray:
+        is_counted = is_node_marked.copy()
+        is_counted[[self._node_rows[node] for node in self.muted_nodes]] = False
         return np.bincount(self._node_sites[is_counted], minlength=self.site_count) > 0
