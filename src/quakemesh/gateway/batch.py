@@ -9,8 +9,11 @@ from typing import NamedTuple
 from quakemesh.gateway.api import Area, StreamFormat
 from quakemesh.gateway.frames import AlertFrames
 
-BATCH_SIZE = 256
-"""Also the number of writes after which the event loop gets control back: 2 to 4 ms."""
+BATCH_SIZE = 64
+"""Also the number of writes after which the event loop gets control back: about 1 ms.
+
+A new version needs three turns of the loop to reach the queue.
+"""
 
 Encrypt = Callable[[bytes], bytes]
 Write = Callable[[bytes], object]
