@@ -10,7 +10,7 @@ import pytest
 from quakemesh.gateway import pacing
 from quakemesh.gateway.batch import Audience, Subscriber
 from quakemesh.gateway.fanout import Fanout
-from quakemesh.gateway.pacing import PROBE_FRAME, PROBE_STREAM_COUNT_MIN, Burst, Pacer, TcpCounters
+from quakemesh.gateway.pacing import PROBE_STREAM_COUNT_MIN, Burst, Pacer, TcpCounters
 from support.waiting import cancel_task, wait_until
 from tests.gateway.test_fanout import Harness
 
@@ -66,15 +66,17 @@ def test_counters_include_this_process():
         assert pacing.read_tcp_counters().sent_count >= before.sent_count + 2
 
 
-@pytest.mark.parametrize(("has_live_alert", "expected_rate"), [(False, 0.93 * 15_000), (True, math.inf)])
+@pytest.mark.parametrize(
+    ("has_live_alert", "expected_rate"), [(False, 0.93 * 1.5 * 15_000), (True, math.inf)]
+)
 async def test_probe_teaches_the_rate_unless_a_quake_has_begun(monkeypatch, has_live_alert, expected_rate):
     async def write_probe():
         bursts.append(Burst(6000, 0.3))
         return bursts[-1] if len(bursts) == 1 else None
 
-    counters = itertools.chain(
-        [TcpCounters(), TcpCounters(100, 0)], itertools.repeat(TcpCounters(6100, 2000))
-    )
+    # A quarter of the burst is lost. The heartbeats after it do not dilute that.
+    readings = [TcpCounters(), TcpCounters(100, 0), TcpCounters(6100, 400)]
+    counters = itertools.chain(readings, itertools.repeat(TcpCounters(9000, 1500)))
     monkeypatch.setattr(pacing, "read_tcp_counters", counters.__next__)
     monkeypatch.setattr(pacing, "RETRANSMISSION_WAIT_S", 0.0)
     pacer, bursts = Pacer(), []
@@ -101,7 +103,7 @@ async def test_probe_goes_to_the_first_streams_of_pages_and_never_during_an_aler
         if is_interrupted:
             harness.queue_alert()
         harness.drain_queues()
-        burst, probed = await probe, [audience for audience, data in frames if data == PROBE_FRAME]
+        burst, probed = await probe, [audience for audience, data in frames if data.startswith(b":")]
         expected_count = 0 if is_interrupted else PROBE_STREAM_COUNT_MIN // 2
         assert probed == expected_count * [Audience(alarm_intensity=4)]
         assert (burst.write_count if burst else 0) == expected_count

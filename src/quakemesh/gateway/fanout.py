@@ -17,7 +17,7 @@ from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, REPLAY_DURATION_S, Strea
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Batch, Subscriber
 from quakemesh.gateway.frames import AlertFrames
 from quakemesh.gateway.heartbeats import HeartbeatSchedule
-from quakemesh.gateway.pacing import PROBE_FRAME, PROBE_STREAM_COUNT_MIN, Burst, Pacer
+from quakemesh.gateway.pacing import PROBE_STREAM_COUNT_MIN, Burst, Pacer
 from quakemesh.gateway.priority import Priority, Ranking, Urgency
 from quakemesh.uptime import get_uptime_s
 from quakemesh.waiting import wait_for_event
@@ -235,7 +235,7 @@ class Fanout:
                 # The frame shows that the gateway is alive, and one later write has all further versions.
                 self._heartbeats.postpone_batch(batch, now, REFRESH_DELAYS_S)
         elif self._probe_queue:
-            batch, frame = self._probe_queue.pop(), PROBE_FRAME
+            batch, frame = self._probe_queue.pop(), self._pacer.probe_frame
             if not self._probe_queue:
                 self._has_no_probe.set()
         elif self._background_queue:

@@ -18,9 +18,10 @@ PROBE_STREAM_COUNT_MIN = 2000
 RETRANSMISSION_WAIT_S = 1.0
 
 _PACKET_OVERHEAD_BYTES = 88
-_PROBE_PACKET_BYTES = 400
-PROBE_FRAME = b":" + b" " * (_PROBE_PACKET_BYTES - _PACKET_OVERHEAD_BYTES - 3) + b"\n\n"
-"""A comment as large as a typical packed alert."""
+_ALERT_PACKET_BYTES = 400
+"""A typical packed alert, which is the unit of all rates."""
+_FIRST_PROBE_PACKET_BYTES = 600
+"""Until a limit is found. An alarm may be written faster than the probe, if the core is then less busy."""
 
 _LOSS_TOLERANCE = 0.02
 _HEADROOM = 0.93
@@ -38,14 +39,21 @@ class TcpCounters(NamedTuple):
     sent_count: int = 0
     retransmitted_count: int = 0
 
-    def compute_loss(self, earlier: "TcpCounters") -> float:
-        lost_count = self.retransmitted_count - earlier.retransmitted_count
-        return lost_count / max(1, lost_count + self.sent_count - earlier.sent_count)
-
 
 class Burst(NamedTuple):
     write_count: int
     duration_s: float
+
+
+def _compute_loss(start: TcpCounters, sent: TcpCounters, retransmitted: TcpCounters) -> float:
+    """Return the retransmissions from `start` to `retransmitted`, for each packet up to `sent`."""
+    lost_count = retransmitted.retransmitted_count - start.retransmitted_count
+    return min(0.9, lost_count / max(1, sent.sent_count - start.sent_count))
+
+
+def _count_packets(frame: bytes) -> float:
+    """The path may limit either packets or bytes."""
+    return max(1.0, (len(frame) + _PACKET_OVERHEAD_BYTES) / _ALERT_PACKET_BYTES)
 
 
 def read_tcp_counters() -> TcpCounters:
@@ -63,11 +71,16 @@ class Pacer:
         self._writes_per_s_max = writes_per_s_max
         self._step_factor = 1
 
+    @property
+    def probe_frame(self) -> bytes:
+        """A comment, which subscribers ignore."""
+        packet_bytes = _FIRST_PROBE_PACKET_BYTES if self.path_rate == math.inf else _ALERT_PACKET_BYTES
+        return b":".ljust(packet_bytes - _PACKET_OVERHEAD_BYTES - 2) + b"\n\n"
+
     def compute_duration_s(self, frame: bytes, write_count: int) -> float:
-        """Return for how long the writes occupy the path, which may limit either packets or bytes."""
-        packets = max(1.0, (len(frame) + _PACKET_OVERHEAD_BYTES) / _PROBE_PACKET_BYTES)
-        rate = self.probe_rate if frame is PROBE_FRAME else self.path_rate / packets
-        return write_count / min(rate, self._writes_per_s_max)
+        """Return for how long the writes occupy the path."""
+        rate = self.probe_rate if frame.startswith(b":") else self.path_rate
+        return write_count / min(rate / _count_packets(frame), self._writes_per_s_max)
 
     def add_probe(self, rate: float, loss: float, background_loss: float, stream_count: int) -> None:
         """`rate` is what the probe achieved. `background_loss` is that of the heartbeats before it."""
@@ -96,12 +109,15 @@ class Pacer:
             return
         while True:
             await asyncio.sleep(-get_network_time() % PROBE_INTERVAL_S)
-            start_counters = read_tcp_counters()
+            start_counters, packet_count = read_tcp_counters(), _count_packets(self.probe_frame)
             burst = await write_probe()
+            sent_counters = read_tcp_counters()
             await asyncio.sleep(RETRANSMISSION_WAIT_S)
             end_counters = read_tcp_counters()
             if burst is not None and not has_live_alert():
-                loss, rate = end_counters.compute_loss(start_counters), burst.write_count / burst.duration_s
-                self.add_probe(rate, loss, start_counters.compute_loss(idle_counters), 2 * burst.write_count)
+                rate = packet_count * burst.write_count / burst.duration_s
+                loss = _compute_loss(start_counters, sent_counters, end_counters)
+                background_loss = _compute_loss(idle_counters, start_counters, start_counters)
+                self.add_probe(rate, loss, background_loss, 2 * burst.write_count)
                 _logger.debug("a probe of %.0f writes a second lost %.1f%%", rate, 100 * loss)
             idle_counters = end_counters
