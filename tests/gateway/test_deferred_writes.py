@@ -13,6 +13,7 @@ from quakemesh.gateway import fanout
 from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, Area
 from quakemesh.gateway.batch import Audience, Subscriber
 from quakemesh.gateway.frames import AlertFrames
+from quakemesh.gateway.priority import round_threshold
 from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, build_zone, merge_areas
 from quakemesh.warning.policy import AppliedState, Position, apply_action, plan_actions
 from quakemesh.warning.state import WarningState
@@ -43,7 +44,8 @@ class VirtualGateway(Committee):
         area = None
         if north_degrees is not None:
             area = Area.from_position(CENTER[0] + north_degrees, CENTER[1] + east_degrees)
-        audience = Audience(area, "packed", alarm_intensity=alarm_intensity, **fields)
+        threshold = alarm_intensity and round_threshold(alarm_intensity)
+        audience = Audience(area, "packed", alarm_intensity=threshold, **fields)
         if replay := self.fanout.add_subscriber(Subscriber(audience, next(self._descriptors), record_write)):
             record_write(replay)
 
@@ -149,7 +151,9 @@ def test_skipped_rise_during_the_alarm_does_not_make_a_later_version_sound_again
 @pytest.mark.parametrize("seed", range(25))
 def test_page_sounds_exactly_when_it_would_with_every_version(gateway, seed):
     rng, area, issued = random.Random(seed), b"", []
-    offsets = [(rng.gauss(0, 0.15), rng.gauss(0, 0.15), rng.choice([3.0, 4.0, 5.5])) for _ in range(150)]
+    offsets = [
+        (rng.gauss(0, 0.15), rng.gauss(0, 0.15), rng.choice([3.0, 4.0, 4.05, 5.45])) for _ in range(150)
+    ]
     for index, offset in enumerate(offsets):
         gateway.add_page(index, *offset, is_backup=True, first_domain="north")
     gateway.add_page("nowhere", None)

@@ -19,6 +19,7 @@ from urllib.parse import parse_qsl
 from quakemesh.gateway.api import ALERTS_PATH, Area, StreamFormat
 from quakemesh.gateway.batch import Audience, Subscriber
 from quakemesh.gateway.fanout import EncodeFrame, Fanout, Replay
+from quakemesh.gateway.priority import round_threshold
 from quakemesh.gateway.tls import TlsTransport
 from quakemesh.seismology.alarm_area import INTENSITY_MAX, INTENSITY_MIN
 
@@ -60,7 +61,7 @@ def parse_stream_query(query: str, watched_domains: Container[str]) -> tuple[Aud
 def _parse_intensity(text: str) -> float:
     with contextlib.suppress(ValueError):
         if INTENSITY_MIN <= (intensity := float(text)) <= INTENSITY_MAX:
-            return intensity
+            return round_threshold(intensity)
     raise ValueError("alarm_intensity: expected a number from 1 to 10")
 
 

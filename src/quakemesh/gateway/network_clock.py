@@ -5,7 +5,7 @@ import time
 
 from quakemesh.mesh.time_estimator import OffsetInterval, add_sample, compute_lifetime_s, estimate_offset_s
 from quakemesh.protocol.alerts import Alert
-from quakemesh.uptime import get_uptime_s as get_uptime_s
+from quakemesh.uptime import get_uptime_s
 
 
 class NetworkClock:

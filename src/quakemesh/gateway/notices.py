@@ -40,9 +40,6 @@ class Notice:
     def message_id(self) -> str:
         return f"{self.type}-{self.key}-{round(self.issued_time * 1000)}"
 
-    def is_obsolete(self, now: float) -> bool:
-        return now > self.deadline
-
     def build_record(self) -> dict[str, Any]:
         return {"type": self.type, "live": False, "issued_time": format_time(self.issued_time)} | self.fields
 

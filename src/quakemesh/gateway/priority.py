@@ -13,9 +13,10 @@ from quakemesh.gateway.batch import Audience
 from quakemesh.gateway.frames import AlertFrames
 from quakemesh.seismology.alarm_area import ZONE_BYTES, ZONE_DISTANCES_KM, AlarmArea, list_zones
 from quakemesh.seismology.geometry import KM_PER_DEGREE, compute_distance_km
-from quakemesh.seismology.types import FloatArray
+from quakemesh.seismology.types import BoolArray, FloatArray
 from quakemesh.warning.policy import REPEAT_INTENSITY_RISE
 
+THRESHOLD_STEP = 0.5
 # An area is divided into 4 by 4 tiles, each of which lies within this radius of its center.
 _TILE_OFFSETS = np.reshape(np.meshgrid(*2 * [(np.arange(4) - 1.5) * AREA_SIZE_DEGREES / 4]), (2, 1, -1))
 _TILE_RADIUS_KM = 1.01 * math.sqrt(2) * AREA_SIZE_DEGREES / 8 * KM_PER_DEGREE
@@ -46,6 +47,23 @@ class Priority(NamedTuple):
 _DEFERRED = Priority(Urgency.DEFERRED)
 
 
+class _Change(NamedTuple):
+    """By area and tile: the highest intensity of the new zones, and the lowest of those sent before."""
+
+    upper: FloatArray
+    sounded: FloatArray
+    may_repeat: BoolArray
+
+
+def round_threshold(alarm_intensity: float) -> float:
+    """Return a multiple of `THRESHOLD_STEP` unchanged, and otherwise the middle between two.
+
+    Each distinct threshold costs a comparison of all areas for every version.
+    """
+    steps = alarm_intensity / THRESHOLD_STEP
+    return (math.floor(steps) + math.ceil(steps)) * THRESHOLD_STEP / 2
+
+
 class Ranking:
     """What the version of `frames` means for `areas` at the uptime `now`.
 
@@ -71,6 +89,7 @@ class Ranking:
         self._areas = tuple(sorted(set(filter(None, areas))))
         self._rows = {area: row for row, area in enumerate((*self._areas, None))}
         self._arrival_times = [*_compute_arrival_times(frames, self._areas), math.inf]
+        self._changes: dict[AlertFrames | None, _Change] = {}
         self._alarmed_rows: dict[tuple[AlertFrames | None, float], list[bool]] = {}
 
     def rank_write(self, audience: Audience, previous: AlertFrames | None, is_backup: bool) -> Priority:
@@ -101,17 +120,26 @@ class Ranking:
 
     def _find_alarmed_rows(self, previous: AlertFrames | None, threshold: float) -> list[bool]:
         """Return whether the version may sound in each area. It is never false where that would happen."""
-        # A subscriber may have been sent `previous` only after its expiry.
-        sounded = _split_zones(
-            previous.alarm_area if previous and previous.version.is_live(self._now) else b""
+        if previous not in self._changes:
+            self._changes[previous] = self._compare_versions(previous)
+        upper, sounded, may_repeat = self._changes[previous]
+        # `threshold` stands for all up to the next step, unless it is one.
+        low, high = (
+            function(threshold / THRESHOLD_STEP) * THRESHOLD_STEP for function in (math.floor, math.ceil)
         )
-        upper, _ = self._bound_intensities(_split_zones(self._frames.alarm_area) - sounded)
-        is_new = self._bound_intensities(sounded)[1] < threshold
+        adds_alarms = (upper >= low) & ((sounded < high) | may_repeat)
+        return [bool(count) for count in np.count_nonzero(adds_alarms, axis=1).tolist()]
+
+    def _compare_versions(self, previous: AlertFrames | None) -> _Change:
+        # A subscriber may have been sent `previous` only after its expiry.
+        is_live = previous is not None and previous.version.is_live(self._now)
+        sounded = _split_zones(previous.alarm_area if previous and is_live else b"")
+        upper = self._bound_intensities(_split_zones(self._frames.alarm_area) - sounded)[0]
+        may_repeat = np.zeros(upper.shape, np.bool_)
         if self._frames.may_repeat_alarm:
             baseline = _split_zones(self._baseline.alarm_area if self._baseline else b"")
-            is_new |= upper >= self._bound_intensities(baseline)[1] + REPEAT_INTENSITY_RISE
-        rows: list[bool] = (is_new & (upper >= threshold)).any(axis=1).tolist()
-        return rows
+            may_repeat = upper >= self._bound_intensities(baseline)[1] + REPEAT_INTENSITY_RISE
+        return _Change(upper, self._bound_intensities(sounded)[1], may_repeat)
 
     def _bound_intensities(self, zones: Iterable[AlarmArea]) -> FloatArray:
         bounds = np.zeros((2, len(self._rows), _TILE_OFFSETS.shape[-1]))

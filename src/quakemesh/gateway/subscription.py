@@ -22,13 +22,14 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway import api
 from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.feed import PublishUpdate, StatusUpdate
-from quakemesh.gateway.network_clock import NetworkClock, get_uptime_s
+from quakemesh.gateway.network_clock import NetworkClock
 from quakemesh.gateway.trust import TrustStore
 from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange
 from quakemesh.protocol.epoch_chain import UnknownPredecessorError
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.key_chain import NetworkKeyError
 from quakemesh.protocol.silent_test import SilentTestProof
+from quakemesh.uptime import get_uptime_s
 from quakemesh.warning.state import AlertVersion, WarningState
 from quakemesh.warning.tables import WARNING_COUNT_MAX, WarningTable
 
