@@ -64,7 +64,7 @@ def build_push_notification(delivery, kind):
 
 
 async def read_subscriptions(config, shard_index=0, shard_count=1):
-    pages = SubscriptionStore(config).read_pages(shard_index, shard_count)
+    pages = SubscriptionStore(config).read_pages([shard_index], shard_count)
     return [json.loads(data) async for page in pages for data in page]
 
 

@@ -205,6 +205,14 @@ push_subscriptions = sa.Table(
     sa.Column("data", sa.Text, nullable=False),
 )
 
+push_changes = sa.Table(
+    "push_changes",
+    metadata,
+    sa.Column("sequence", sa.BigInteger, primary_key=True, autoincrement=False),
+    sa.Column("token", sa.Text, nullable=False),
+    sa.Column("subscription_id", sa.Text, nullable=False),
+)
+
 operators = sa.Table(
     "operators",
     metadata,

@@ -25,6 +25,10 @@ async def test_subscriptions_are_stored_listed_deleted_and_bounded(tmp_path, dat
         assert [await send_change(network, "DELETE", item) for item in IDS[1:]] == [204, 204]
         assert await send_change(network, "DELETE", IDS[0], token=OPERATOR_TOKEN) == 401
         assert await network.fetch_json(PATH, GATEWAY_TOKEN) == [[IDS[0], "{}"]]
+        _, changes = await network.fetch_json(f"{PATH}/changes/0-0", GATEWAY_TOKEN)
+        assert changes == [[IDS[0], "{}"], *3 * [[IDS[1], None]]]
+        assert (await network.send_request(f"{PATH}/changes/1-0", token=GATEWAY_TOKEN))[0] == 410
+        assert (await network.send_request(f"{PATH}/changes/0-0"))[0] == 401
         assert (await network.send_request("/v1/picks", token=GATEWAY_TOKEN))[0] == 401
 
 

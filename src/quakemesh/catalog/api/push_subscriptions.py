@@ -6,6 +6,7 @@ import msgspec
 import sqlalchemy as sa
 from aiohttp import web
 
+from quakemesh.catalog import push_changes
 from quakemesh.catalog.api.parameters import Parameters, parse_parameters
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.database import insert_rows
@@ -32,8 +33,19 @@ async def list_subscriptions(request: web.Request) -> web.Response:
     require_gateway(request)
     after, table = parse_parameters(request, _PageParameters).after, push_subscriptions
     statement = sa.select(table).where(table.c.id > after).order_by(table.c.id).limit(_PAGE_SIZE)
-    rows = await request.app[CATALOG].read(lambda connection: connection.execute(statement).all())
-    return web.json_response([tuple(row) for row in rows])
+    cursor, rows = await request.app[CATALOG].read(
+        lambda connection: (push_changes.read_cursor(connection), connection.execute(statement).all())
+    )
+    return web.json_response([tuple(row) for row in rows], headers={"Change-Cursor": cursor})
+
+
+@routes.get(_PATH + r"/changes/{cursor:\d{1,18}-[0-9a-f]+}")
+async def list_changes(request: web.Request) -> web.Response:
+    require_gateway(request)
+    changes = await request.app[CATALOG].read(push_changes.read_changes, request.match_info["cursor"])
+    if changes is None:
+        raise web.HTTPGone(text="the cursor is unknown; download the subscriptions again")
+    return web.json_response(changes)
 
 
 @routes.put(_ITEM_PATH)
@@ -54,9 +66,13 @@ async def put_subscription(request: web.Request) -> web.Response:
 @routes.delete(_ITEM_PATH)
 async def delete_subscription(request: web.Request) -> web.Response:
     require_gateway(request)
-    statement = push_subscriptions.delete().filter_by(id=request.match_info["id"])
-    await request.app[CATALOG].write(lambda connection: connection.execute(statement))
+    await request.app[CATALOG].write(_delete_subscription, request.match_info["id"])
     return web.Response(status=204)
+
+
+def _delete_subscription(connection: sa.Connection, subscription_id: str) -> None:
+    if connection.execute(push_subscriptions.delete().filter_by(id=subscription_id)).rowcount:
+        push_changes.record_change(connection, subscription_id)
 
 
 def _upsert_subscription(connection: sa.Connection, subscription_id: str, data: str) -> None:
@@ -67,3 +83,4 @@ def _upsert_subscription(connection: sa.Connection, subscription_id: str, data: 
     if connection.execute(statement).scalar_one() >= _PREFIX_ROW_COUNT_MAX:
         raise web.HTTPInsufficientStorage(text="the table of push subscriptions is full")
     insert_rows(connection, push_subscriptions, ("id", "data"), [(subscription_id, data)], replace=True)
+    push_changes.record_change(connection, subscription_id)

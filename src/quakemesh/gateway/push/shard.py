@@ -21,6 +21,7 @@ from quakemesh.gateway.push.subscriptions import (
     SubscriptionStore,
     Tier,
     find_push_service,
+    find_shard_index,
     get_tier,
 )
 from quakemesh.gateway.texts import validate_language
@@ -51,6 +52,7 @@ class _Header(msgspec.Struct):
     page_count: int = 0
     shard_count: int = 0
     """That of the configuration under which the file last had the whole shard, or 0."""
+    assigned_ranges: list[int] = msgspec.field(default_factory=list)
 
 
 class Shard:
@@ -68,13 +70,16 @@ class Shard:
         self.file_error: str | None = None
         self._config = config
         self._shard_index = shard_index
+        self._ranges = frozenset((config.shard_indexes or ()) if config.gateway_url else [shard_index])
+        """Of `config.shard_count`. A shard that was assigned by `plan_senders` consists of many."""
+        self._assigned_ranges = sorted(self._ranges) if config.gateway_url else []
         self._file = None if path is None else ShardFile(path)
         self._on_added = on_added
         self._store = SubscriptionStore(config)
         self._slots: list[Recipient | None] = []
         """By index."""
         self._recipients: dict[str, Recipient] = {}
-        """By endpoint."""
+        """By subscription ID."""
         self._free_indexes: list[int] = []
         """Only those that were free at the start, since no request for their former owner can be open."""
         self._progress: dict[str, Progress] = {}
@@ -114,22 +119,16 @@ class Shard:
 
     async def synchronize(self, gone_endpoints: Iterable[set[str]]) -> None:
         """Delete `gone_endpoints` from the catalog, and apply its changes. Sets `catalog_error`."""
-        is_listed = bytearray(len(self._slots))
         try:
             for endpoints in gone_endpoints:
                 while endpoints:
                     await self._store.delete_subscription(endpoints.pop())
-            async for rows in self._store.read_pages(self._shard_index, self._config.shard_count):
-                for index in self._merge_rows(rows):
-                    is_listed += bytes(max(0, index + 1 - len(is_listed)))
-                    is_listed[index] = True
+            if not await self._store.apply_changes(self._merge_changes):
+                await self._download_shard()
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
             self.catalog_error = describe_error(error)
             _logger.warning("cannot refresh the push subscriptions: %s", self.catalog_error)
             return
-        for recipient, is_kept in zip(self._slots, is_listed, strict=False):
-            if recipient is not None and not is_kept:
-                self._remove_recipient(recipient)
         self.catalog_error, self.is_complete = None, True
 
     async def renew_agreements(self, wait_until_idle: Callable[[], Awaitable[None]]) -> None:
@@ -157,6 +156,20 @@ class Shard:
                 # A full or locked disk leaves the file valid, and an outdated copy is better than none.
                 self._must_replace_file |= not isinstance(error, OSError | sqlite3.OperationalError)
 
+    async def _download_shard(self) -> None:
+        listed_indexes = set()
+        async for rows in self._store.read_pages(self._ranges, self._config.shard_count):
+            listed_indexes.update(self._merge_rows(rows))
+        for recipient in [item for item in self._recipients.values() if item.index not in listed_indexes]:
+            self._remove_recipient(recipient)
+
+    def _merge_changes(self, changes: dict[str, str | None]) -> None:
+        keys = [key for key in changes if find_shard_index(key, self._config.shard_count) in self._ranges]
+        valid_indexes = set(self._merge_rows([data for key in keys if (data := changes[key]) is not None]))
+        for recipient in filter(None, map(self._recipients.get, keys)):
+            if recipient.index not in valid_indexes:
+                self._remove_recipient(recipient)
+
     async def _read_file(self, file: ShardFile) -> None:
         async with asyncio.timeout(READ_TIMEOUT_S):
             header = self._stored_header = await file.read_value("header", _Header) or _Header()
@@ -164,7 +177,10 @@ class Shard:
             stored = await file.read_value("warnings", StoredWarnings) or StoredWarnings()
         for area_name, states in stored.applied.items():
             self.applied[area_name].add_states(states)
-        is_complete = header.shard_count == self._config.shard_count
+        is_complete = (header.shard_count, header.assigned_ranges) == (
+            self._config.shard_count,
+            self._assigned_ranges,
+        )
         for page_index in range(header.page_count):
             async with asyncio.timeout(READ_TIMEOUT_S):
                 recipients = await file.read_value(f"page {page_index}", list[Recipient])
@@ -181,8 +197,9 @@ class Shard:
             pages = list(itertools.islice(self._changed_pages, _TRANSACTION_PAGE_COUNT_MAX))
             self._changed_pages.difference_update(pages)
             is_complete = self.is_complete and not self._changed_pages
-            shard_count = self._config.shard_count if is_complete else self._stored_header.shard_count
-            header = _Header(self._count_pages(), shard_count)
+            header = _Header(self._count_pages(), self._config.shard_count, self._assigned_ranges)
+            if not is_complete:
+                header = msgspec.structs.replace(self._stored_header, page_count=header.page_count)
             changed_progress = [item for item in self._progress.values() if not item.is_stored]
             if not (pages or changed_progress or header != self._stored_header):
                 return
@@ -215,7 +232,7 @@ class Shard:
         for row in rows:
             try:
                 subscription = _decode_subscription(row)
-                known = self._recipients.get(subscription.endpoint)
+                known = self._recipients.get(subscription.id)
                 if known is None or known.subscription != subscription:
                     self._compute_group_key(subscription)
                     added.append(known := self._create_recipient(subscription, known))
@@ -247,7 +264,7 @@ class Shard:
                 key = self._compute_group_key(recipient.subscription)
             except ValueError:
                 continue  # The configuration has changed since the file was written.
-            if self._recipients.setdefault(recipient.subscription.endpoint, recipient) is recipient:
+            if self._recipients.setdefault(recipient.subscription.id, recipient) is recipient:
                 self._slots[recipient.index] = added[key][recipient.index] = recipient
         for key, group in added.items():
             self.groups[key].update(group)
@@ -256,7 +273,7 @@ class Shard:
 
     def _remove_recipient(self, recipient: Recipient) -> None:
         key = self._compute_group_key(recipient.subscription)
-        del self._recipients[recipient.subscription.endpoint], self.groups[key][recipient.index]
+        del self._recipients[recipient.subscription.id], self.groups[key][recipient.index]
         if not self.groups[key]:
             del self.groups[key]
         self._slots[recipient.index] = None

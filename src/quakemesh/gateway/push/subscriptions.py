@@ -3,8 +3,12 @@
 import enum
 import functools
 import hashlib
+import math
+import random
 import re
-from collections.abc import AsyncIterator
+import time
+from collections.abc import AsyncIterator, Callable, Collection
+from http import HTTPStatus
 from typing import Annotated
 
 import aiohttp
@@ -14,10 +18,14 @@ from quakemesh.gateway.config import PushConfig
 
 _STORE_PATH = "/v1/push-subscriptions"
 _STORE_TIMEOUT_S = 10.0
+_DOWNLOAD_INTERVAL_S = 24 * 3600.0
+"""A whole download also finds what was changed in the database directly."""
 _ID_DIGIT_COUNT = 32
+_ID_COUNT: int = 16**_ID_DIGIT_COUNT
 # Stricter than any URL parser, so that no HTTP client can read another host in an endpoint.
 _ORIGIN_PATTERN = re.compile(r"https?://[a-z0-9.-]+(:[0-9]+)?(?=/|\Z)")
 
+_Id = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 Endpoint = Annotated[str, msgspec.Meta(pattern=r"\A[!-~]{1,2048}\Z")]
 
 
@@ -33,6 +41,10 @@ class PushSubscription(msgspec.Struct, frozen=True, gc=False, omit_defaults=True
     """Whether its network had exceeded its daily quota when it was registered. It is then served last."""
     priority_code: str = ""
     """One of `PushConfig.priority_codes`, when it was registered."""
+
+    @property
+    def id(self) -> str:
+        return compute_subscription_id(self.endpoint)
 
 
 class Tier(enum.IntEnum):
@@ -51,6 +63,10 @@ def get_tier(config: PushConfig, subscription: PushSubscription) -> Tier:
 
 def compute_subscription_id(endpoint: str) -> str:
     return hashlib.sha256(endpoint.encode()).hexdigest()[:_ID_DIGIT_COUNT]
+
+
+def find_shard_index(subscription_id: str, shard_count: int) -> int:
+    return ((int(subscription_id, 16) + 1) * shard_count - 1) // _ID_COUNT
 
 
 @functools.lru_cache(256)
@@ -79,6 +95,9 @@ class SubscriptionStore:
     def __init__(self, config: PushConfig) -> None:
         self._url = config.catalog_url.rstrip("/") + _STORE_PATH
         self._headers = {"Authorization": f"Bearer {config.catalog_token}"}
+        self._cursor: str | None = None
+        self._download_time = -math.inf
+        self._download_interval_s = _DOWNLOAD_INTERVAL_S * random.uniform(0.5, 1.0)
 
     async def save_subscription(self, subscription: PushSubscription) -> None:
         await self._send_request(
@@ -88,17 +107,38 @@ class SubscriptionStore:
     async def delete_subscription(self, endpoint: str) -> None:
         await self._send_request("DELETE", f"/{compute_subscription_id(endpoint)}")
 
-    async def read_pages(self, shard_index: int, shard_count: int) -> AsyncIterator[list[str]]:
-        """Yield the JSON of the subscriptions in one of `shard_count` equal ranges of IDs."""
-        start, end = (16**_ID_DIGIT_COUNT * index // shard_count for index in (shard_index, shard_index + 1))
-        query = f"?after={start - 1:0{_ID_DIGIT_COUNT}x}" if start else ""
-        while rows := msgspec.json.decode(await self._send_request("GET", query), type=list[tuple[str, str]]):
-            yield [data for subscription_id, data in rows if int(subscription_id, 16) < end]
-            if int(rows[-1][0], 16) >= end:
-                return
-            query = f"?after={rows[-1][0]}"
+    async def read_pages(self, shard_indexes: Collection[int], shard_count: int) -> AsyncIterator[list[str]]:
+        """Yield the JSON of the subscriptions in some of `shard_count` equal ranges of IDs."""
+        self._cursor, cursor, last_id, selected = None, None, -1, set(shard_indexes)
+        for shard_index in sorted(selected):
+            start, end = (_ID_COUNT * index // shard_count for index in (shard_index, shard_index + 1))
+            while (last_id := max(last_id, start - 1)) < end - 1:
+                query = f"?after={last_id:0{_ID_DIGIT_COUNT}x}" if last_id >= 0 else ""
+                body, page_cursor = await self._send_request("GET", query)
+                rows, cursor = msgspec.json.decode(body, type=list[tuple[_Id, str]]), cursor or page_cursor
+                last_id = int(rows[-1][0], 16) if rows else _ID_COUNT
+                yield [data for key, data in rows if find_shard_index(key, shard_count) in selected]
+        self._cursor, self._download_time = cursor, time.monotonic()
 
-    async def _send_request(self, method: str, suffix: str, body: bytes | None = None) -> bytes:
+    async def apply_changes(self, apply_page: Callable[[dict[str, str | None]], None]) -> bool:
+        """Pass on the JSON by ID, or None for a deletion. Return False if `read_pages` is needed instead."""
+        while self._cursor is not None and time.monotonic() < self._download_time + self._download_interval_s:
+            try:
+                body, _ = await self._send_request("GET", f"/changes/{self._cursor}")
+            except aiohttp.ClientResponseError as error:
+                if error.status != HTTPStatus.GONE:
+                    raise
+                return False
+            self._cursor, rows = msgspec.json.decode(body, type=tuple[str, list[tuple[_Id, str | None]]])
+            if not rows:
+                return True
+            apply_page(dict(rows))
+        return False
+
+    async def _send_request(
+        self, method: str, suffix: str, body: bytes | None = None
+    ) -> tuple[bytes, str | None]:
+        """Return the response's body and cursor."""
         timeout = aiohttp.ClientTimeout(_STORE_TIMEOUT_S)
         async with aiohttp.request(
             method,
@@ -108,4 +148,4 @@ class SubscriptionStore:
             timeout=timeout,
             raise_for_status=True,
         ) as response:
-            return await response.read()
+            return await response.read(), response.headers.get("Change-Cursor")
