@@ -7,6 +7,7 @@ from quakemesh.simulation.checker.ground_truth import GroundTruth
 from quakemesh.simulation.cluster import record_files, records
 from quakemesh.simulation.cluster.addresses import assign_addresses, get_host_index
 from quakemesh.simulation.cluster.run_history import RecordedRun
+from quakemesh.simulation.faults import get_failure_domain
 from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.scenario import (
     KillFault,
@@ -102,6 +103,16 @@ def test_fanout_hosts_separate_nodes_gateways_backups_and_residents():
     for group in plan.resident_groups:
         hosts = {addresses.gateways[gateway][0] for gateway in plan.list_chained_gateways(group)}
         assert hosts == {"127.0.0.3", "127.0.0.4"}
+
+
+def test_order_by_domain_selects_one_whole_failure_domain():
+    fault = KillFault(at_s=5, role="chained_gateway", order="domain", share=0.25)
+    plan = Plan(RunSettings(Scenario(30, faults=(fault,)), 30, "citywide", 1, subscriber_count=65_000))
+    expected = [gateway for gateway in plan.chained_gateways if get_failure_domain(gateway) == 0]
+    assert len(expected) == 2
+    assert plan.faults[0].members == expected
+    with pytest.raises(ValueError, match="applies to the role 'chained_gateway'"):
+        KillFault(at_s=5, order="domain")
 
 
 def test_records_continue_after_a_partial_write(tmp_path):

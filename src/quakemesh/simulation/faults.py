@@ -22,6 +22,7 @@ from quakemesh.simulation.scenario import (
 
 _FAULT_STREAM = 0xFA17
 _BOARD_STREAM = 0xB0A2D
+_DOMAIN_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -51,12 +52,22 @@ def resolve_faults(
     """`center` is the latitude and longitude from which the order `nearest` is measured."""
     random = np.random.default_rng([seed, _FAULT_STREAM])
     faults = [
-        Fault(spec, [list(chained_gateways[: _count_selected(spec, chained_gateways)])])
+        Fault(spec, [_select_chained_gateways(spec, chained_gateways)])
         if spec.role == "chained_gateway"
         else resolve_fault(spec, roster, center, random)
         for spec in scenario.faults
     ]
     return faults + _draw_dropouts(scenario.links, len(roster.sensor_indexes), scenario.duration_s, random)
+
+
+def get_failure_domain(chained_gateway: int) -> int:
+    """Hosts get their gateways in turn, so with a multiple of four hosts, each host is in one domain."""
+    return chained_gateway % _DOMAIN_COUNT
+
+
+def _select_chained_gateways(spec: Selection, gateways: Sequence[int]) -> list[int]:
+    ordered = sorted(gateways, key=get_failure_domain) if spec.order == "domain" else list(gateways)
+    return ordered[: _count_selected(spec, gateways)]
 
 
 def resolve_boards(

@@ -120,7 +120,7 @@ class Selection(_Table, frozen=True, kw_only=True):
     at_s: Seconds
     duration_s: PositiveSeconds | None = None
     role: Role = "node"
-    order: Literal["random", "nearest", "west", "largest_site"] = "random"
+    order: Literal["random", "nearest", "west", "largest_site", "domain"] = "random"
     count: Count | None = None
     share: Share | None = None
     site_count: Count | None = None
@@ -130,6 +130,8 @@ class Selection(_Table, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if sum(value is not None for value in (self.count, self.share, self.site_count)) > 1:
             raise ValueError("expected at most one of `count`, `share` and `site_count`")
+        if self.order == "domain" and self.role != "chained_gateway":
+            raise ValueError(f"the order 'domain' applies to the role 'chained_gateway', not {self.role!r}")
 
 
 class BoardSpec(Selection, frozen=True, kw_only=True):

@@ -32,9 +32,9 @@ from quakemesh.simulation.cluster.instrumentation import Instrumentation
 from quakemesh.simulation.cluster.page_connection import AlertHandler
 from quakemesh.simulation.cluster.page_streams import PageStreams
 from quakemesh.simulation.cluster.record_files import RECORDS_FILE_NAME
+from quakemesh.simulation.faults import get_failure_domain
 from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
-_DOMAIN_COUNT = 4
 _POLL_INTERVAL_S = 1.0
 # By then, most alarms of the quake that caused a read have been delivered.
 _DECODE_DELAY_S = 4.0
@@ -151,8 +151,7 @@ class ResidentGroup:
 
 
 def _describe_gateway(host: Host, member: int) -> Gateway:
-    """Hosts get their gateways in turn, so with a multiple of four hosts, each is in one domain."""
-    return Gateway(host.addresses.gateways[member], str(member % _DOMAIN_COUNT))
+    return Gateway(host.addresses.gateways[member], str(get_failure_domain(member)))
 
 
 def _list_domains(host: Host) -> tuple[DomainConfig, ...]:
