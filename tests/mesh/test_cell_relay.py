@@ -92,7 +92,7 @@ def test_only_the_latest_refinement_is_sent_and_without_acknowledgement():
     cell.announce_version(1, 5.0, duration_s=0.5)
     before = cell.count_messages()
     versions = [cell.announce_version(revision, 5.0 + revision / 10) for revision in range(2, 8)]
-    cell.run_for(2)
+    cell.run_for(3)
     counts = cell.count_messages() - before
     assert cell.list_holders_of(versions[-1]) == cell.ordinary_nodes
     assert (counts["received.Announcement"], counts["sent.Ack"]) == (len(cell.ordinary_nodes), 0)

@@ -18,6 +18,7 @@ from quakemesh.mesh.liveness.probe_scheduler import (
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.timers import Scheduler
+from quakemesh.mesh.transport.uplink import Uplink
 from quakemesh.protocol.messages import Ack, Announcement, Role
 from quakemesh.protocol.wire import Header
 from quakemesh.simulation.plan import Plan, RunSettings
@@ -41,7 +42,7 @@ class Node:
         self.round_trips_s, self.sent_counts, self.clock = round_trips_s, Counter(), Clock()
         rng, phase = random.Random(1), PhaseTracker(self.clock, lambda: False)
         member = LocalMember(build_plan().roster, 0, build_plan().derive_key(0), self.clock)
-        self.phase = phase
+        self.phase, self.uplink = phase, Uplink(self.clock, is_gateway=False)
         self._scheduler = Scheduler(self.clock, rng)
         self.detector = FailureDetector(0, self.clock)
         self.channel = Channel(member, self, self._scheduler, self.detector)
@@ -57,9 +58,6 @@ class Node:
 
     def receive_datagram(self, header_and_message, _source):
         return header_and_message
-
-    def get_queue_s(self):
-        return 0.0
 
     def is_relayed(self, _peer):
         return False

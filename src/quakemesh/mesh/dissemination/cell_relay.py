@@ -1,46 +1,43 @@
 """The last hop of a certificate, from an aggregator to its cell. Most announcements take this hop.
 
-A version is *urgent* for a member if it is the event's first, or can start that member's alarm. Any other
-update of the estimate is a *refinement*, which each aggregator sends to one third of the members. The thirds
-rotate, so a failed aggregator costs a member one refinement in three.
+An update that is not urgent for a member is a *refinement*, which each aggregator sends to one third of the
+members. The thirds rotate, so a failed aggregator costs a member one refinement in three.
 """
 
 from collections import deque
 from dataclasses import dataclass, field
+from itertools import compress
 
+import numpy as np
 from cachetools import FIFOCache
 
 from quakemesh.mesh.dissemination.absent_members import AbsentMembers
 from quakemesh.mesh.dissemination.announcements import announce_entry
 from quakemesh.mesh.dissemination.event_table import EventTable
-from quakemesh.mesh.dissemination.member_alarms import MemberAlarms
-from quakemesh.mesh.dissemination.shared_delivery import EVENT_COUNT_MAX, SharedDelivery
+from quakemesh.mesh.dissemination.shared_delivery import SharedDelivery
 from quakemesh.mesh.dissemination.table_entry import TableEntry
+from quakemesh.mesh.dissemination.urgency import EVENT_COUNT_MAX, UrgencyFilter
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.protocol.alerts import Alert
+from quakemesh.mesh.transport.uplink import IDLE_QUEUE_S_MAX
 from quakemesh.protocol.messages import Heartbeat, Role
 from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.protocol.versions import get_revision
 
 # In a large network, a refinement waits for this multiple of the time since the event's first version.
-_HOLD_AGE_RATIO = 2.0
-_HOLD_S_MIN, _HOLD_S_MAX = 2.0, 10.0
+_HOLD_AGE_RATIO = 3.0
+_HOLD_S_MIN, _HOLD_S_MAX = 3.0, 12.0
 _HELD_DIGEST_COUNT_MAX = 32
 
 
 @dataclass(slots=True)
 class _Event:
     entry: TableEntry
-    first_alert: Alert
     first_time: float
-    is_live: bool = False
-    """Whether `entry` was live when it was relayed."""
-    intensities: dict[int, float] = field(default_factory=dict)
     outdated_members: set[int] = field(default_factory=set)
     """Those for which `entry` is a refinement that has not been sent."""
 
@@ -63,7 +60,8 @@ class CellRelay:
         self._table = events
         self._routes = routes
         self._events: FIFOCache[str, _Event] = FIFOCache(EVENT_COUNT_MAX)
-        self._alarms = MemberAlarms(member)
+        self._urgency = UrgencyFilter(member, scheduler.clock)
+        self._thresholds: dict[int, float] = {}
         self.absent_members = AbsentMembers(
             member, scheduler, channel, detector, probes, events, routes, self._has_live_alert
         )
@@ -77,10 +75,10 @@ class CellRelay:
 
     def relay_entry(self, entry: TableEntry) -> None:
         alert, now = entry.alert, self._clock.monotonic
-        event = self._events.setdefault(alert.event_id, _Event(entry, alert, now))
-        is_update = event.entry is not entry and _is_plain_version(event.entry) and _is_plain_version(entry)
-        urgent_members = self._select_urgent_members(event, entry)
-        event.entry, event.is_live = entry, entry.can_start_warning(self._clock)
+        event = self._events.setdefault(alert.event_id, _Event(entry, now))
+        is_update = event.entry is not entry and event.entry.is_plain and entry.is_plain
+        urgent_members = self._select_urgent_members(entry)
+        event.entry = entry
         other_members = set(self._member.cell_members).difference(urgent_members)
         if urgent_members:
             self._send_urgent_entry(entry, urgent_members)
@@ -102,7 +100,9 @@ class CellRelay:
         """Return whether `sender` lacks only refinements, and so needs no repair."""
         if heartbeat.role is not Role.AGGREGATOR:
             return False
-        self._alarms.set_threshold(sender, heartbeat.alarm_intensity)
+        if self._thresholds.get(sender) != heartbeat.alarm_intensity:
+            known = self._thresholds | {sender: heartbeat.alarm_intensity}
+            self._thresholds = {peer: known[peer] for peer in known.keys() & self._member.cell_members}
         is_same_epoch = heartbeat.epoch_number == self._member.chain.current.number
         is_table_relayed = self._table.digest == self._relayed_digest
         return is_same_epoch and is_table_relayed and heartbeat.event_digest in self._held_digests
@@ -110,19 +110,14 @@ class CellRelay:
     def _has_live_alert(self) -> bool:
         return any(event.entry.can_start_warning(self._clock) for event in self._events.values())
 
-    def _select_urgent_members(self, event: _Event, entry: TableEntry) -> list[int]:
-        if not entry.can_start_warning(self._clock):
-            return []
-        alert, first = entry.alert, event.first_alert
-        # With later evidence, a version can repeat an alarm, or reach a member for which the others expired.
-        is_renewed = (alert.expiry_time, alert.is_shadow) != (first.expiry_time, first.is_shadow)
-        if is_renewed or not event.is_live:
-            event.intensities.clear()
-        members = self._alarms.select_members(alert, event.intensities)
-        return members if event.is_live else self._member.cell_members
+    def _select_urgent_members(self, entry: TableEntry) -> list[int]:
+        members = self._member.cell_members
+        known = self._thresholds | {self._member.node_index: self._member.alarm_intensity}
+        thresholds = np.array([known.get(peer, np.nan) for peer in members])
+        return list(compress(members, self._urgency.mark_members(entry, members, thresholds).tolist()))
 
     def _send_urgent_entry(self, entry: TableEntry, members: list[int]) -> None:
-        if _is_plain_version(entry) and not self._member.is_network_small:
+        if entry.is_plain and not self._member.is_network_small:
             self.shared_delivery.send_entry(entry, set(members))
             return
         # Each aggregator begins with another third of the members.
@@ -133,7 +128,8 @@ class CellRelay:
 
     def _send_refinements(self) -> None:
         is_network_small, is_congested = self._member.is_network_small, self._health.is_congested
-        if is_congested and not is_network_small and self._has_live_alert():
+        is_busy = is_congested or self._channel.uplink.total_queue_s > IDLE_QUEUE_S_MAX
+        if is_busy and not is_network_small and self._has_live_alert():
             self._refinement_timer.start(_HOLD_S_MIN)
             return
         self._held_digests.clear()
@@ -142,11 +138,10 @@ class CellRelay:
                 share = self._routes.list_cell_share(rotation=get_revision(event.entry.alert.version))
                 members = [peer for peer in share if peer in event.outdated_members]
                 event.outdated_members = set()
-                if needs_ack := is_network_small and event.is_live and not is_congested:
+                if (
+                    needs_ack := is_network_small
+                    and not is_congested
+                    and event.entry.can_start_warning(self._clock)
+                ):
                     self.absent_members.expect_answers(members)
                 announce_entry(self._channel, members, Role.MEMBER, event.entry, needs_ack)
-
-
-def _is_plain_version(entry: TableEntry) -> bool:
-    """Return whether `entry` shows no sign of a partition, where aggregators may disagree on the thirds."""
-    return not entry.is_emergency and entry.alert.status == "active" and not entry.alert.linked_event_ids

@@ -12,6 +12,7 @@ from collections.abc import Iterable
 from quakemesh.mesh.dissemination.absent_members import DIGEST_INTERVAL_S
 from quakemesh.mesh.dissemination.announcements import announce_entry, build_announcement
 from quakemesh.mesh.dissemination.cell_relay import CellRelay
+from quakemesh.mesh.dissemination.district_relay import DistrictRelay
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.liveness.channel import Channel
@@ -23,7 +24,6 @@ from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Role
 from quakemesh.protocol.topology import REPLICA_COUNT
 
-_SENDER_SILENCE_S_MAX = 3.0
 _CELL_BURST_S = 0.24  # 30 certificates at 1 Mbit/s
 
 
@@ -47,6 +47,7 @@ class Relay:
         self._sent_time = -math.inf
         self._absent_cells: set[int] = set()
         self._digest_timer = scheduler.create_timer(self._send_digests_to_absent_cells)
+        self._district_relay = DistrictRelay(member, scheduler, channel, detector.health, routes)
         self.cell_relay = CellRelay(member, scheduler, channel, detector, probes, events, routes)
 
     def relay_entry(self, entry: TableEntry) -> None:
@@ -86,16 +87,7 @@ class Relay:
         if entry.can_start_warning(self._clock):
             self._sent_time = self._clock.monotonic
             self._digest_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
-        announcement = build_announcement(Role.AGGREGATOR, entry)
-        for cell in topology.district_cells[district]:
-            route = self._routes.get_cell_route(cell)
-            route.publish(entry.alert.event_id, announcement, position=position)
-            if entry.is_first_delivery:
-                # A standby that sends summaries already works, so the sirens need not wait for a timeout.
-                senders = route.list_best_senders(_SENDER_SILENCE_S_MAX)[position : position + 1]
-                for standby in set(senders).difference(route.get_replicas()):
-                    if self._detector.health.is_active_sender(standby):
-                        self._channel.send(standby, announcement)
+        self._district_relay.relay_entry(entry, district)
 
     def _send_digests_to_absent_cells(self) -> None:
         """A cell that was cut off as a whole has no aggregator that knows of the alert."""

@@ -13,6 +13,7 @@ from cachetools import FIFOCache
 from quakemesh.mesh.dissemination.absent_members import AbsentMembers
 from quakemesh.mesh.dissemination.announcements import announce_entry
 from quakemesh.mesh.dissemination.table_entry import TableEntry
+from quakemesh.mesh.dissemination.urgency import EVENT_COUNT_MAX
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.local_health import LocalHealth
 from quakemesh.mesh.local_member import LocalMember
@@ -21,8 +22,6 @@ from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.messages import DeliveryReport, Role
 from quakemesh.protocol.topology import REPLICA_COUNT
-
-EVENT_COUNT_MAX = 8
 
 # An acknowledgement and its report take a round trip and a half.
 _TAKEOVER_TIMEOUT_SHARE = 0.5

@@ -13,6 +13,7 @@ from quakemesh.mesh.liveness.local_health import ATTEMPT_COUNT, TIMEOUT_S_MIN
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.mesh.transport.links import PEER_COUNT_MAX, Links
+from quakemesh.mesh.transport.uplink import Burst
 from quakemesh.protocol.epoch_chain import EpochId, compute_epoch_id
 from quakemesh.protocol.messages import Ack, Announcement, Heartbeat, Message, Ping, Role
 from quakemesh.protocol.roster import Address
@@ -32,6 +33,7 @@ class _Transmission:
     sent_time: float
     departure_time: float
     """When the datagram leaves a slow uplink, plus a relay's extra round trip. Timeouts count from here."""
+    burst: Burst
     attempt: int = 1
     is_deferred: bool = False
     """It has been missed, and was not retransmitted."""
@@ -64,6 +66,7 @@ class Channel:
     ) -> None:
         self._member = member
         self._links = links
+        self.uplink = links.uplink
         self._clock = scheduler.clock
         self._scheduler = scheduler
         self._detector = detector
@@ -123,11 +126,13 @@ class Channel:
 
     def send_indirect_probe(self, peer: int, relay: int) -> None:
         now = self._clock.monotonic
-        self._send_datagram(peer, self._get_path(peer), _Transmission(Ping, _PING, now, now), relay)
+        self._send_datagram(
+            peer, self._get_path(peer), _Transmission(Ping, _PING, now, now, self.uplink.get_burst()), relay
+        )
 
     def get_departure_time(self) -> float:
         """Return when the queues on slow uplinks will have passed a request of now, or its answer."""
-        return self._clock.monotonic + max(self._links.get_queue_s(), self._detector.health.peer_queue_s)
+        return self._clock.monotonic + max(self.uplink.queue_s, self._detector.health.peer_queue_s)
 
     def get_sent_time(self, peer: int) -> float:
         return self._clock.monotonic if peer == self._member.node_index else self._links.get_sent_time(peer)
@@ -201,7 +206,9 @@ class Channel:
         departure_time, path = self.get_departure_time(), self._get_path(peer)
         if self._links.is_relayed(peer):
             departure_time += self._detector.health.base_round_trip_s
-        transmission = _Transmission(key, message, self._clock.monotonic, departure_time, attempt)
+        transmission = _Transmission(
+            key, message, self._clock.monotonic, departure_time, self.uplink.get_burst(), attempt
+        )
         self._pending[peer][key] = transmission
         self._detector.record_request(peer, departure_time)
         self._scan_timer.start(TIMEOUT_S_MIN / ATTEMPT_COUNT)
@@ -230,6 +237,7 @@ class Channel:
         if (transmission := path.transmissions.pop(ack.counter, None)) is None:
             return
         message, sent_time = transmission.message, transmission.sent_time
+        self.uplink.confirm_burst(transmission.burst)
         path.peer_epoch, path.peer_lacks_majority = ack.epoch, ack.lacks_majority
         if self._links.received_via is None:
             path.has_left_relay |= path.relay is not None

@@ -12,9 +12,9 @@ from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.route import Route
 from quakemesh.mesh.timers import Timer
 
-# A version follows an urgent level within this time. The later checks double it.
-_FIRST_CHECK_DELAY_S = 0.4
-_LAST_CHECK_DELAY_S = 3.2
+# A version follows an urgent level within this many timeouts. Each later check doubles that time.
+_FIRST_CHECK_TIMEOUT_COUNT = 5 / 3
+_LAST_CHECK_DELAY_S = 3.0
 
 
 class WideningMonitor:
@@ -43,7 +43,7 @@ class WideningMonitor:
     def record_level(self, level: float) -> None:
         """Call it when the urgent `level` has been reported."""
         self._level, self._delay_s = level, 0.0
-        self._timer.start(_FIRST_CHECK_DELAY_S * self._detector.health.slowdown)
+        self._timer.start(_FIRST_CHECK_TIMEOUT_COUNT * self._detector.health.timeout_s)
 
     def handle_results(self) -> None:
         if not self._is_checking:
@@ -62,10 +62,11 @@ class WideningMonitor:
     def _check_routes(self) -> None:
         if not self._is_urgent(self._level):
             return
-        detector, interval_s = self._detector, max(self._delay_s, _FIRST_CHECK_DELAY_S)
+        detector = self._detector
+        interval_s = max(self._delay_s, _FIRST_CHECK_TIMEOUT_COUNT * detector.health.timeout_s)
         self._delay_s += interval_s
         if self._delay_s < _LAST_CHECK_DELAY_S:
-            self._timer.start(self._delay_s * detector.health.slowdown)
+            self._timer.start(self._delay_s)
         if self._phase.current is not Phase.WARNED or detector.health.is_congested:
             return
         for route in self._list_routes():

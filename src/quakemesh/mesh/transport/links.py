@@ -39,6 +39,7 @@ class Links:
         self._clock = clock
         self._counters = counters
         self.table = table = LinkTable(roster, node_index, key, clock, rng, counters)
+        self.uplink = table.uplink
         self._validator = PathValidator(table, key)
         self._relay = DatagramRelay(table, self._validator)
         self._puncher = HolePuncher(table, self._validator, self._relay)
@@ -126,10 +127,6 @@ class Links:
 
     def get_sent_time(self, peer: int) -> float:
         return link.sent_time if (link := self.table.links.get(peer)) else -math.inf
-
-    def get_queue_s(self) -> float:
-        """Return how long a datagram would now wait on a slow uplink."""
-        return self.table.uplink.queue_s
 
     def is_relayed(self, peer: int) -> bool:
         """Return whether datagrams for `peer` probably take two hops."""

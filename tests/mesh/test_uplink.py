@@ -1,0 +1,59 @@
+"""The modelled uplink follows acknowledgements, and refinements leave it free for what is urgent."""
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.mesh.clock import Clock, Instant
+from quakemesh.mesh.transport.uplink import Uplink
+from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, build_zone
+from quakemesh.simulation.scenario import LinkSpec
+from support.mesh.harness import ScriptedCluster
+from support.mesh.impostor import Impostor, Signers
+from support.protocol.signing import sign_certificate
+
+
+def send_burst(uplink):
+    """Send what takes 1 Mbit/s 0.2 s."""
+    for _ in range(25):
+        uplink.add_datagram(bytes(972), "Announcement")
+    return uplink.get_burst()
+
+
+@pytest.mark.parametrize(
+    ("round_trip_s", "later_s", "expected_s"), [(0.05, 1, 0.05), (0.3, 1, 0.2), (0.05, 100, 0.2)]
+)
+def test_acknowledged_burst_raises_the_rate_for_a_minute(round_trip_s, later_s, expected_s):
+    uplink = Uplink(clock := Clock(), is_gateway=False)
+    burst = send_burst(uplink)
+    clock.advance(Instant(round_trip_s, 0))
+    uplink.confirm_burst(burst)
+    clock.advance(Instant(later_s, 0))
+    send_burst(uplink)
+    assert uplink.queue_s == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize(("intensity", "is_paced"), [(3.0, True), (5.0, False)])
+def test_associator_fills_its_uplink_only_with_a_version_that_alarms(intensity, is_paced):
+    links = LinkSpec(loss=0, dropouts_per_hour=0, uplink_kbit_s=1000, gateway_uplink_kbit_s=100_000)
+    cluster = ScriptedCluster(quakes=(), node_count=500, links=links)
+    cluster.run_until(3)
+    associator, signers = cluster.list_holders("associator")[0], Signers(cluster)
+    sender, first_alert = Impostor(cluster, cluster.gateways[0]), signers.forge_alert()
+    cell_count, datagrams = len(cluster.roster.topology.cell_members), cluster.record_datagrams(associator)
+    aggregators, counts = set(cluster.list_holders("aggregator")), []
+    for revision, zone_intensity in enumerate((2.0, intensity), start=1):
+        area = build_zone(*cluster.plan.center, [zone_intensity] * len(ZONE_DISTANCES_KM))
+        alert = replace(first_alert, version=signers.forge_alert(revision=revision).version, alarm_area=area)
+        certificate = sign_certificate(alert, cluster.roster.initial_epoch, None, cluster.plan.derive_key)
+        datagrams.clear()
+        sender.send_message([associator], Announcement(Role.ASSOCIATOR, certificate))
+        while not any(item.message_type == "Announcement" for item in datagrams):
+            cluster.run_for(0.005)
+        for duration_s in (0, 1):
+            cluster.run_for(duration_s)
+            counts.append(
+                len({item.peer for item in datagrams if item.message_type == "Announcement"} & aggregators)
+            )
+    assert (counts[2] < cell_count / 2) == is_paced
+    assert min(counts[0], counts[3]) >= cell_count
