@@ -24,7 +24,7 @@ def main():
         start_time = time.process_time()
         for peer, receiver in enumerate(receivers, start=1):
             sender.send_message(peer, ping, needs_ack=True)
-            assert receiver.receive_datagram(sender.outbox.pop().payload, source)
+            assert receiver.receive_datagram(sender.table.outbox.pop().payload, source)
         times_us.append((time.process_time() - start_time) / PEER_COUNT * 1e6)
     print(f"first datagram {times_us[0]:.0f} µs; later ones {sum(times_us[1:]) / (ROUND_COUNT - 1):.1f} µs")
 

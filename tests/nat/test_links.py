@@ -46,7 +46,7 @@ class Members:
         self.deliver_all()
 
     def take_outbox(self, member):
-        datagrams, self.links[member].outbox = self.links[member].outbox, []
+        datagrams, self.links[member].table.outbox = self.links[member].table.outbox, []
         return datagrams
 
     def deliver_all(self):
@@ -233,7 +233,7 @@ def test_node_stays_registered_with_the_relays_of_the_previous_roster_while_that
     for delay_s, expected_relays in ((300, {OTHER, *RELAYS}), (400, {OTHER})):
         members.advance_clock(delay_s)
         links.paths.run_round()
-        assert {datagram.peer for datagram in links.outbox} == expected_relays
+        assert {datagram.peer for datagram in links.table.outbox} == expected_relays
         members.deliver_all()
 
 

@@ -54,7 +54,7 @@ class Clock:
         if abs(host_step_s := self._host_offset_s - previous_host_s) > _STEP_S_MIN:
             self.step_time = now.monotonic
             self._update_estimate()
-        error_s = self.compute_offset_s(now) or 0.0
+        error_s = 0.0 if self._peers_offset_s is None else now.monotonic + self._peers_offset_s - now.wall
         self.correction_s = error_s if abs(error_s) > CLOCK_TOLERANCE_S else 0.0
         self.wall = now.wall + self.correction_s
         self._offset_s = self.wall - now.monotonic

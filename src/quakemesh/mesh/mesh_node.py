@@ -19,6 +19,7 @@ from quakemesh.mesh.dissemination.gossip import Gossip
 from quakemesh.mesh.effects import EffectQueue, Effects
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
+from quakemesh.mesh.liveness.local_health import LAG_S_MIN
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, LocalMember
@@ -347,12 +348,14 @@ class MeshNode:
 
     def _begin_input(self, now: Instant) -> None:
         idle_s = now.monotonic - self._clock.monotonic
-        lag_s = now.monotonic - max(self._scheduler.get_next_deadline(), self._clock.monotonic)
+        lag_s = (
+            min(idle_s, now.monotonic - self._scheduler.get_next_deadline()) if idle_s >= LAG_S_MIN else 0.0
+        )
         if self._clock.advance(now):
             self._discard_old_picks()
             self._discard_timer.cancel()
             self._discard_timer.start(_PICK_LIFE_AFTER_STEP_S)
-        if self._detector.health.add_lag(lag_s, idle_s):
+        if lag_s >= LAG_S_MIN and self._detector.health.add_lag(lag_s, idle_s):
             self._detector.discard_suspicions()
 
     def _discard_old_picks(self) -> None:
@@ -364,13 +367,15 @@ class MeshNode:
             role.discard_picks(cutoff_time)
 
     def _finish_input(self) -> Effects:
-        self._drain_loopback()
+        if self._channel.loopback:
+            self._drain_loopback()
         self._gossip.update_synchronization()
-        if len(self._links.outbox) >= _LONG_INPUT_DATAGRAM_COUNT:
-            # The clock stands still during one input. This timer's lag shows how late the datagrams left.
-            self._lag_timer.start(_LAG_TIMER_S)
-        effects = self._effects.take_effects()
-        effects.datagrams, self._links.outbox = self._links.outbox, effects.datagrams
+        effects, table = self._effects.take_effects(), self._links.table
+        if table.outbox:
+            effects.datagrams, table.outbox = table.outbox, effects.datagrams
+            if len(effects.datagrams) >= _LONG_INPUT_DATAGRAM_COUNT:
+                # The clock stands still during one input. This timer's lag shows how late the datagrams left.
+                self._lag_timer.start(_LAG_TIMER_S)
         return effects
 
     def _drain_loopback(self) -> None:
@@ -381,6 +386,13 @@ class MeshNode:
     def _handle_message(self, sender: int, message: messages.Message) -> None:
         try:
             match message:
+                # The most frequent messages come first.
+                case messages.Summary():
+                    self._roles.handle_message(sender, message)
+                case messages.PickReport():
+                    self._roles.handle_message(sender, message)
+                    if sender != self.node_index and message.pick.node_index == sender:
+                        self._effects.pending.peer_picks.append(message.pick)
                 case messages.Announcement() | messages.Inventory() | messages.EpochUpdate():
                     self._gossip.handle_message(sender, message)
                 case messages.DeliveryReport():
@@ -395,10 +407,6 @@ class MeshNode:
                     if sender != self.node_index:
                         self._gossip.compare_digest(sender, message)
                     self._roles.handle_message(sender, message)
-                case messages.PickReport():
-                    self._roles.handle_message(sender, message)
-                    if sender != self.node_index and message.pick.node_index == sender:
-                        self._effects.pending.peer_picks.append(message.pick)
                 case messages.SilentTest():
                     self._test_relay.handle_test(message)
                 case messages.SilentTestReply():

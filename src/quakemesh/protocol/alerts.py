@@ -87,7 +87,10 @@ class Alert(msgspec.Struct, frozen=True, array_like=True):
         """After this time the version may update a warning already given, but never starts one."""
         if self.redaction is not None:
             return self.redaction.arrival_time_ms / 1000 + PICK_AGE_S_MAX
-        return min((pick.arrival_time for pick in self.evidence), default=self.issued_time) + PICK_AGE_S_MAX
+        return (
+            min([pick.arrival_time_ms for pick in self.evidence] or [self.issued_time_ms]) / 1000
+            + PICK_AGE_S_MAX
+        )
 
     @property
     def related_event_ids(self) -> set[str]:

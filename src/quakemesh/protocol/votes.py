@@ -29,10 +29,13 @@ def sign_vote(key: SigningKey, node_index: int, epoch: Epoch, ballot: Ballot, va
 
 
 def verify_vote(keys: KeySource, vote: Vote, epoch: Epoch, ballot: Ballot, value: Alert | Epoch) -> None:
+    _verify_vote(keys, vote, epoch, ballot, get_signed_value(value, vote.is_public))
+
+
+def _verify_vote(keys: KeySource, vote: Vote, epoch: Epoch, ballot: Ballot, signed_value: object) -> None:
     if vote.node_index not in epoch.members:
         raise VerificationError(f"voter {vote.node_index} is not a member of epoch {epoch.number}")
     public_key = keys.get_public_key(vote.node_index, allow_revoked=True)
-    signed_value = get_signed_value(value, vote.is_public)
     _verify_signed_value(public_key, "vote", (epoch, ballot, signed_value), vote.signature)
 
 
@@ -43,8 +46,9 @@ def verify_majority(
     voter_count = len({vote.node_index for vote in votes})
     if voter_count < epoch.majority:
         raise VerificationError(f"{voter_count} distinct voters; the epoch needs {epoch.majority}")
+    signed_values = {flag: get_signed_value(value, flag) for flag in {vote.is_public for vote in votes}}
     for vote in votes:
-        verify_vote(keys, vote, epoch, ballot, value)
+        _verify_vote(keys, vote, epoch, ballot, signed_values[vote.is_public])
 
 
 def is_majority_revoked(keys: Revocations, votes: Sequence[Vote], epoch: Epoch) -> bool:

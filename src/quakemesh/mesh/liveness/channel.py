@@ -1,11 +1,9 @@
 """Acknowledged delivery. Every acknowledgement and every miss is evidence for the failure detector."""
 
 import math
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field, replace
-
-from cachetools import LRUCache
 
 from quakemesh.mesh.liveness.connectivity import LinkMode
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
@@ -71,12 +69,13 @@ class Channel:
         self._scheduler = scheduler
         self._detector = detector
         self._pending: dict[int, dict[Hashable, _Transmission]] = {}
-        self._paths: LRUCache[int, _Path] = LRUCache(PEER_COUNT_MAX)
+        self._paths: OrderedDict[int, _Path] = OrderedDict()
         self._scan_timer = scheduler.create_timer(self._scan_pending)
         # Two transmissions then remain for the other paths to a peer.
         links.get_path_timeout_s = lambda peer: (
             detector.get_timeout_s(peer) / ATTEMPT_COUNT + _ATTEMPT_INTERVAL_S / 2
         )
+        self._stamped: tuple[Announcement, float, Announcement] | None = None
         self.loopback: deque[Message] = deque()
         self.stamp_announcement: Callable[[Announcement], Announcement] = lambda announcement: announcement
         """Returns the form in which an announcement is transmitted now."""
@@ -157,7 +156,7 @@ class Channel:
             return None
         header, message = received
         peer, relay = header.sender, self._links.received_via
-        outage_s = self._detector.get_outage_s(peer)
+        outage_s = self._detector.get_outage_s(peer) if peer in self._detector.suspects else 0.0
         self._detector.record_datagram(peer)
         if relay is not None:
             self.on_relayed(relay)
@@ -171,13 +170,27 @@ class Channel:
                 # Otherwise `peer` would get acknowledgements, but no replies.
                 self._get_path(peer).relay = relay
         self.on_received(peer, outage_s)
-        return None if isinstance(message, Ack | Ping) else (peer, message)
+        return None if isinstance(message, (Ack, Ping)) else (peer, message)
 
     def _stamp_message(self, message: Message) -> Message:
-        return self.stamp_announcement(message) if isinstance(message, Announcement) else message
+        if not isinstance(message, Announcement):
+            return message
+        # The copies for a whole cell are sent at one time.
+        if (
+            self._stamped is None
+            or self._stamped[0] is not message
+            or self._stamped[1] != self._clock.monotonic
+        ):
+            self._stamped = message, self._clock.monotonic, self.stamp_announcement(message)
+        return self._stamped[2]
 
     def _get_path(self, peer: int) -> _Path:
-        return self._paths.get(peer) or self._paths.setdefault(peer, _Path())
+        if (path := self._paths.get(peer)) is None:
+            path = self._paths[peer] = _Path()
+            if len(self._paths) > PEER_COUNT_MAX:
+                self._paths.popitem(last=False)
+        self._paths.move_to_end(peer)
+        return path
 
     def _needs_senders_relay(self, peer: int) -> bool:
         """Two peers whose link works again must not keep adopting the relay from each other's copies."""
@@ -265,7 +278,7 @@ class Channel:
             self.on_peer_digest(ack.event_digest)
         if isinstance(message, Announcement):
             self.on_announced(peer, message)
-        elif ack.epoch is not None and isinstance(message, Heartbeat | Ping):
+        elif ack.epoch is not None and isinstance(message, (Heartbeat, Ping)):
             self.on_peer_epoch(peer, ack.epoch)
 
     def _complete_transmission(self, peer: int, acknowledged: _Transmission) -> None:

@@ -31,7 +31,7 @@ _IDLE_RECOVERY_RATIO = 0.5
 # The rest of the time is for the detector, and for the senders that a spreading wave adds.
 _READING_SHARE = 0.4
 _ACTIVITY_WINDOW_S = 1.5
-_LAG_S_MIN = 0.01
+LAG_S_MIN = 0.01
 _IDLE_ROUND_TRIP_S = 0.05
 _QUEUE_MARGIN = 2.0
 _PAUSE_INTERVAL_S_MIN = 5.0
@@ -55,6 +55,8 @@ class _Penalty:
         self._limit_time = -math.inf
 
     def get_value_s(self) -> float:
+        if not self._peak_s:
+            return 0.0
         return self._peak_s * math.exp2((self._peak_time - self._clock.monotonic) / (0.5 + self._peak_s))
 
     def raise_to(self, penalty_s: float) -> None:
@@ -126,6 +128,8 @@ class LocalHealth:
     @property
     def own_penalty_s(self) -> float:
         """The part of the timeout that is due to the recent or predicted load of this node."""
+        if not self.sender_count:
+            return self._lag_penalty.get_value_s()
         predicted_s = ATTEMPT_COUNT * min(self.backlog_s, ROUND_TRIP_S_MAX) - TIMEOUT_S_MIN
         return max(self._lag_penalty.get_value_s(), predicted_s)
 
@@ -136,7 +140,8 @@ class LocalHealth:
 
     @property
     def _load_penalty_s(self) -> float:
-        return max(self.own_penalty_s, self._network_penalty.get_value_s())
+        own_s, network_s = self.own_penalty_s, self._network_penalty.get_value_s()
+        return own_s if own_s > network_s else network_s
 
     @property
     def timeout_s(self) -> float:
@@ -211,8 +216,9 @@ class LocalHealth:
             del self._round_trips_s[next(iter(self._round_trips_s))]
         self._base_round_trip.add_sample(round_trip_s)
         base_s = self._base_round_trip.value_s
-        for penalty in (self._lag_penalty, self._network_penalty):
-            penalty.lower_towards(compute_penalty_s(round_trip_s - base_s))
+        penalty_s = compute_penalty_s(round_trip_s - base_s)
+        self._lag_penalty.lower_towards(penalty_s)
+        self._network_penalty.lower_towards(penalty_s)
         if round_trip_s - base_s > _IDLE_ROUND_TRIP_S:
             median_s = statistics.median_low(self._round_trips_s.values())
             self._network_penalty.raise_to(compute_penalty_s(min(median_s, round_trip_s) - base_s))
@@ -231,7 +237,7 @@ class LocalHealth:
 
         A pause can have begun at any time in the `idle_s` since the previous input.
         """
-        if lag_s < _LAG_S_MIN:
+        if lag_s < LAG_S_MIN:
             return False
         now, was_paused = self._clock.monotonic, lag_s >= 2 * self.timeout_s
         # One pause says nothing about the peers' speed, but repeated ones mean overload.

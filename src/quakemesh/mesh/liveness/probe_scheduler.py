@@ -116,7 +116,7 @@ class ProbeScheduler:
             self._witnesses.append(peer)
         if detector.connectivity.is_isolated:
             self._probe_peer(peer)
-        elif detector.is_overdue(peer):
+        elif (detector.late_peers or detector.suspects) and detector.is_overdue(peer):
             self.request_results([peer])
         elif outage_s >= _OUTAGE_S_MIN:
             # Each recovery probes a few more suspects, so a partition heals exponentially fast.

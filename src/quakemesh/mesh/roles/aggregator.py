@@ -275,12 +275,12 @@ class Aggregator(RoleMachine):
             self._summary_timer.start()
 
     def _list_offline_nodes(self) -> tuple[int, ...]:
-        suspects = self._detector.suspects
-        return tuple(
-            node for node in self._members if node in suspects or node in self._members_without_sensor
-        )
+        offline = self._picks.keys() & self._detector.suspects | self._members_without_sensor
+        return tuple(filter(offline.__contains__, self._members)) if offline else ()
 
     def _find_late_nodes(self) -> tuple[int, ...]:
+        if not self._late_members:
+            return ()
         return tuple(sorted(self._late_members.intersection(self._members) - self._detector.suspects))
 
     def _list_recent_picks(self) -> list[_CellPick]:

@@ -1,6 +1,6 @@
 """What an associator believes about one cell: only what two of the cell's aggregators agree on."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
 from itertools import chain, combinations
@@ -73,6 +73,7 @@ class CellView:
         self._changed_items: dict[bytes, bytes] = {}
         self._agreed_records = RecordTable()
         self._cleanup_time = clock.wall
+        self._late_nodes: set[int] | None = None
         self.offline_nodes: frozenset[int] = frozenset()
 
     @property
@@ -106,18 +107,21 @@ class CellView:
         previous, self._overdue_members = self._overdue_members, self._member_set.intersection(peers)
         return previous != self._overdue_members
 
-    def find_late_nodes(self) -> set[int]:
-        """Return the members that work but pick late, according to at least half of the replicas."""
+    def collect_late_nodes(self) -> set[int] | None:
+        """Return the members that pick late according to half of the replicas, if they have changed."""
         reports = [self._reports[replica].late_nodes for replica in self._replicas]
-        return {
+        late_nodes = {
             node
-            for node in self._member_set.intersection(chain(*reports)) - self._detector.suspects
+            for node in self._member_set.intersection(chain(*reports))
             if 2 * sum(node in report for report in reports) >= len(reports)
+            and node not in self._detector.suspects
         }
+        previous, self._late_nodes = self._late_nodes, late_nodes
+        return None if late_nodes == previous else late_nodes
 
     def reset_changes(self) -> None:
         """Make the next `collect_changes` return everything, for a new detector."""
-        self._replicas, self.offline_nodes = [], frozenset()
+        self._replicas, self.offline_nodes, self._late_nodes = [], frozenset(), None
         self._agreed_records = RecordTable()
 
     def collect_changes(self) -> tuple[dict[bytes, Observation], BoolArray | None]:
@@ -127,8 +131,10 @@ class CellView:
         replicas = self.route.select_replicas(self._reports, failed.__contains__)
         all_reports = [self._reports[replica] for replica in replicas]
         required_agreement = self.route.get_required_agreement()
-        tables = [reports.records.to_dict() for reports in all_reports]
-        if (replicas, required_agreement) != (self._replicas, self._required_agreement):
+        has_new_replicas = (replicas, required_agreement) != (self._replicas, self._required_agreement)
+        needs_tables = has_new_replicas or self._changed_items
+        tables = [reports.records.to_dict() for reports in all_reports] if needs_tables else []
+        if has_new_replicas:
             self._replicas, self._required_agreement = replicas, required_agreement
             for table in tables:
                 self._changed_items |= table
@@ -137,7 +143,7 @@ class CellView:
             for key in self._changed_items
             if len(values := [table[key] for table in tables if key in table]) >= required_agreement
         ]
-        observations = self._accept_items(agreed_items)
+        observations = self._accept_items(agreed_items) if agreed_items else {}
         has_failed_replica = not failed.isdisjoint(self.route.default_replicas)
         if (
             has_failed_replica or self._member.has_recent_roster_change
@@ -221,14 +227,6 @@ class CellView:
     def _is_fresh(self, record: bytes, reference_time_ms: int) -> bool:
         return self._clock.is_fresh(unpack_observation(record, reference_time_ms).arrival_time)
 
-    def _list_offline_nodes(self, reports: _Reports) -> tuple[int, ...]:
-        """A late member is live only while it has a pick."""
-        if not reports.late_nodes:
-            return reports.offline_nodes
-        records = map(b"".join, self._agreed_records.to_dict().items())
-        picked_nodes = {unpack_observation(record, self._clock.wall_ms).node_index for record in records}
-        return (*reports.offline_nodes, *set(reports.late_nodes) - picked_nodes)
-
     def _update_liveness(self) -> BoolArray | None:
         """A member is offline if two reachable replicas say so, or if it has just failed a probe from here.
 
@@ -236,11 +234,14 @@ class CellView:
         if it has just started, it does not know yet which members lack a sensor.
         """
         suspects = self._detector.suspects
-        reports = [
-            self._list_offline_nodes(self._reports[replica])
-            for replica in self._replicas
-            if replica not in suspects
-        ]
+        all_reports = [self._reports[replica] for replica in self._replicas if replica not in suspects]
+        reports: list[Collection[int]] = [item.offline_nodes for item in all_reports]
+        if any(item.late_nodes for item in all_reports):
+            # A late member is live only while it has a pick.
+            picked_nodes = self._agreed_records.collect_node_indexes()
+            reports = [(*item.offline_nodes, *set(item.late_nodes) - picked_nodes) for item in all_reports]
+        elif not (any(reports) or self._overdue_members) and self._member_set.isdisjoint(suspects):
+            return self._set_offline_nodes(self._quarantined_nodes)
         own_report = [suspects] if len(reports) < self._required_agreement else []
         votes = [*reports, *own_report]
         offline_nodes = self._quarantined_nodes.union(
@@ -251,6 +252,9 @@ class CellView:
             for node in (self._member_set - offline_nodes) & suspects
             if self._detector.has_failed_within(node, _FAILURE_AGE_S_MAX)
         }
+        return self._set_offline_nodes(offline_nodes)
+
+    def _set_offline_nodes(self, offline_nodes: frozenset[int]) -> BoolArray | None:
         if offline_nodes == self.offline_nodes:
             return None
         self.offline_nodes = offline_nodes

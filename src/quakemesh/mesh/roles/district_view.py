@@ -137,9 +137,9 @@ class DistrictView:
                 self._quake_detector.set_live(self._views[cell].members, is_live)
                 self.field.set_live(self._views[cell].members, is_live)
                 has_liveness_changed = True
-            late_nodes = self._views[cell].find_late_nodes()
-            self._quake_detector.set_late(self._views[cell].members, late_nodes)
-            self.field.set_late(self._views[cell].members, late_nodes)
+            if (late_nodes := self._views[cell].collect_late_nodes()) is not None:
+                self._quake_detector.set_late(self._views[cell].members, late_nodes)
+                self.field.set_late(self._views[cell].members, late_nodes)
             for observation in observations.values() if self._failure_count < _REBUILD_COUNT_MAX else ():
                 self._quake_detector.add_observation(observation)
                 self.field.add_observation(observation)

@@ -5,7 +5,13 @@ from collections.abc import Callable, Iterable
 from itertools import chain
 
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.observations import OBSERVATION_BYTES, PICK_KEY_BYTES, rank_value, split_records
+from quakemesh.protocol.observations import (
+    OBSERVATION_BYTES,
+    PICK_KEY_BYTES,
+    rank_value,
+    read_node_index,
+    split_records,
+)
 
 RECORD_COUNT_MAX = 128
 
@@ -32,6 +38,9 @@ class RecordTable:
 
     def to_dict(self) -> dict[bytes, bytes]:
         return dict(_ITEM.iter_unpack(self._data))
+
+    def collect_node_indexes(self) -> set[int]:
+        return set(map(read_node_index, split_records(self._data)))
 
     def add_items(self, items: Iterable[RecordItem]) -> dict[bytes, bytes]:
         """Store and return those `items` that are new picks or later updates."""

@@ -76,7 +76,8 @@ class Link:
             return False
         else:
             window = highest, bitmap | 1 << age
-        windows.pop(session, None)
+        if len(windows) > 1:
+            windows.pop(session, None)
         windows[session] = window
         if len(windows) > _SESSION_COUNT_MAX:
             del windows[next(iter(windows))]

@@ -9,7 +9,6 @@ from nacl.signing import SigningKey
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock import Clock
-from quakemesh.mesh.effects import Datagram
 from quakemesh.mesh.transport.datagram_relay import DatagramRelay
 from quakemesh.mesh.transport.hole_puncher import HolePuncher
 from quakemesh.mesh.transport.link_table import PATH_LIFETIME_S, Link, LinkTable
@@ -50,14 +49,6 @@ class Links:
         self.get_path_timeout_s: Callable[[int], float] = lambda peer: 0.0
         """Returns how long a peer may leave a request unanswered before its other paths are tried."""
 
-    @property
-    def outbox(self) -> list[Datagram]:
-        return self.table.outbox
-
-    @outbox.setter
-    def outbox(self, datagrams: list[Datagram]) -> None:
-        self.table.outbox = datagrams
-
     def replace_roster(self, roster: Roster) -> None:
         self.table.replace_roster(roster)
 
@@ -69,7 +60,7 @@ class Links:
         via: int | None = None,
         is_redundant: bool = False,
     ) -> int | None:
-        """Append the datagram to `outbox` and return its counter, or None if `peer` has no valid key.
+        """Append the datagram to `table.outbox` and return its counter, or None if `peer` has no valid key.
 
         With `via`, the datagram goes only through that member, and changes the default path at neither end.
         If it `is_redundant` too, it does so only while both uplinks are idle.
@@ -147,8 +138,9 @@ class Links:
         self.table.penalize_peer(peer)
 
     def _send_directly(self, link: Link, payload: bytes, message_type: str) -> None:
-        for address in (link.address, link.unconfirmed_address):
-            self.table.send_payload(link.peer, address, payload, message_type)
+        self.table.send_payload(link.peer, link.address, payload, message_type)
+        if link.unconfirmed_address is not None:
+            self.table.send_payload(link.peer, link.unconfirmed_address, payload, message_type)
 
     def _send_on_paths(self, link: Link, payload: bytes, message_type: str) -> None:
         """Only the first path is certain to be used. The others carry copies while their uplinks are idle."""
