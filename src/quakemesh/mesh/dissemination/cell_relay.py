@@ -27,6 +27,7 @@ from quakemesh.mesh.transport.uplink import IDLE_QUEUE_S_MAX
 from quakemesh.protocol.messages import Heartbeat, Role
 from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.protocol.versions import get_revision
+from quakemesh.seismology.alarm_coverage import AlarmCoverage
 
 # In a large network, a refinement waits for this multiple of the time since the event's first version.
 _HOLD_AGE_RATIO = 3.0
@@ -38,6 +39,7 @@ _HELD_DIGEST_COUNT_MAX = 32
 class _Event:
     entry: TableEntry
     first_time: float
+    has_alarmed_network: bool = False
     outdated_members: set[int] = field(default_factory=set)
     """Those for which `entry` is a refinement that has not been sent."""
 
@@ -88,10 +90,12 @@ class CellRelay:
             self._held_digests.clear()
         self._relayed_digest = self._table.digest
         event.outdated_members = other_members if is_update else set()
+        is_last_widening = self._has_just_alarmed_network(event)
         if not is_update:
             announce_entry(self._channel, sorted(other_members), Role.MEMBER, entry, needs_ack=False)
-        elif self._member.is_network_small:
-            self._send_refinements()
+        elif self._member.is_network_small or is_last_widening:
+            # Members that were alarmed earlier send urgent levels until they have such a version.
+            self._send_refinements(can_wait=False)
         elif other_members:
             hold_s = _HOLD_AGE_RATIO * (now - event.first_time)
             self._refinement_timer.start(min(max(hold_s, _HOLD_S_MIN), _HOLD_S_MAX))
@@ -110,6 +114,13 @@ class CellRelay:
     def _has_live_alert(self) -> bool:
         return any(event.entry.can_start_warning(self._clock) for event in self._events.values())
 
+    def _has_just_alarmed_network(self, event: _Event) -> bool:
+        if event.has_alarmed_network:
+            return False
+        coverage = AlarmCoverage(self._member.roster.stations)
+        event.has_alarmed_network = coverage.is_network_alarmed(event.entry.alert.get_alarm_area())
+        return event.has_alarmed_network
+
     def _select_urgent_members(self, entry: TableEntry) -> list[int]:
         members = self._member.cell_members
         known = self._thresholds | {self._member.node_index: self._member.alarm_intensity}
@@ -126,10 +137,10 @@ class CellRelay:
         self.absent_members.expect_answers(members)
         announce_entry(self._channel, members[start:] + members[:start], Role.MEMBER, entry)
 
-    def _send_refinements(self) -> None:
+    def _send_refinements(self, can_wait: bool = True) -> None:
         is_network_small, is_congested = self._member.is_network_small, self._health.is_congested
         is_busy = is_congested or self._channel.uplink.total_queue_s > IDLE_QUEUE_S_MAX
-        if is_busy and not is_network_small and self._has_live_alert():
+        if can_wait and is_busy and self._has_live_alert():
             self._refinement_timer.start(_HOLD_S_MIN)
             return
         self._held_digests.clear()
