@@ -165,10 +165,15 @@ def test_one_restarted_aggregator_does_not_turn_sensorless_nodes_into_silent_wit
         assert cell_view.offline_nodes == set(expected_nodes)
 
 
-def test_repeated_picks_of_earlier_quakes_do_not_displace_the_evidence_of_the_latest(build_pilot):
+@pytest.mark.parametrize("is_fragment", [False, True])
+def test_repeated_picks_of_earlier_quakes_do_not_displace_the_evidence_of_the_latest(
+    build_pilot, is_fragment
+):
     view = get_district_view(build_pilot())
     cell_view, now_ms = view._get_view(0), view._clock.wall_ms
     nodes, sender = cell_view.members.tolist(), cell_view.route.default_replicas[0]
+    view._member.is_network_small, live_count = not is_fragment, len(nodes) // (1 + is_fragment)
+    nodes, offline_nodes = nodes[:live_count], tuple(nodes[live_count:])
     latest, *earlier = (
         [Pick(node, index, now_ms - 9000 * index, 0, 0, b"") for node in nodes] for index in range(3)
     )
@@ -176,7 +181,9 @@ def test_repeated_picks_of_earlier_quakes_do_not_displace_the_evidence_of_the_la
     for picks in (latest, *earlier):
         records = [pack_observation(pick.to_observation()) for pick in picks]
         for start in range(0, len(picks), SIGNED_PICK_COUNT_MAX):
-            summary = Summary(now_ms, b"".join(records), tuple(picks[start:][:SIGNED_PICK_COUNT_MAX]), ())
+            summary = Summary(
+                now_ms, b"".join(records), tuple(picks[start:][:SIGNED_PICK_COUNT_MAX]), offline_nodes
+            )
             view.add_summary(sender, summary)
 
     observations = [pick.to_observation() for pick in latest]

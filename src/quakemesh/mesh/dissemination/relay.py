@@ -6,10 +6,9 @@ its members. Each step is a ranked route, so the path adapts to failures and par
 The three replicas of a role form three separate paths, because a home uplink needs 7 ms for each copy.
 """
 
-import math
 from collections.abc import Iterable
 
-from quakemesh.mesh.dissemination.absent_members import DIGEST_INTERVAL_S
+from quakemesh.mesh.dissemination.absent_receivers import AbsentReceivers
 from quakemesh.mesh.dissemination.announcements import announce_entry, build_announcement
 from quakemesh.mesh.dissemination.cell_relay import CellRelay
 from quakemesh.mesh.dissemination.district_relay import DistrictRelay
@@ -22,7 +21,6 @@ from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Role
-from quakemesh.protocol.topology import REPLICA_COUNT
 
 _CELL_BURST_S = 0.24  # 30 certificates at 1 Mbit/s
 
@@ -42,11 +40,8 @@ class Relay:
         self._clock = scheduler.clock
         self._channel = channel
         self._detector = detector
-        self._events = events
         self._routes = routes
-        self._sent_time = -math.inf
-        self._absent_cells: set[int] = set()
-        self._digest_timer = scheduler.create_timer(self._send_digests_to_absent_cells)
+        self._absent_receivers = AbsentReceivers(member, scheduler, channel, detector, events, routes)
         self._district_relay = DistrictRelay(member, scheduler, channel, detector.health, routes)
         self.cell_relay = CellRelay(member, scheduler, channel, detector, probes, events, routes)
 
@@ -63,6 +58,9 @@ class Relay:
             self._relay_from_district(entry, district)
         if Role.AGGREGATOR in roles:
             self.cell_relay.relay_entry(entry)
+        if entry.can_start_warning(self._clock):
+            for role in roles & {Role.COMMITTEE, Role.ASSOCIATOR}:
+                self._absent_receivers.expect_answers(role)
         is_leaf = roles == {Role.MEMBER} and not self._member.active_roles
         if is_leaf and entry.is_trusted and entry.can_start_warning(self._clock):
             # Each aggregator now sends its cell a burst, behind which its acknowledgements wait.
@@ -84,34 +82,7 @@ class Relay:
         position = self._routes.get_district_route(district).get_own_position()
         self._announce_to_districts([*children, *topology.get_adjacent_districts(district)], entry, position)
         self._announce_to_districts([district], entry)
-        if entry.can_start_warning(self._clock):
-            self._sent_time = self._clock.monotonic
-            self._digest_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
         self._district_relay.relay_entry(entry, district)
-
-    def _send_digests_to_absent_cells(self) -> None:
-        """A cell that was cut off as a whole has no aggregator that knows of the alert."""
-        district = self._member.district
-        if district is None or not any(
-            entry.is_trusted and entry.can_start_warning(self._clock) for entry in self._events
-        ):
-            return
-        self._digest_timer.start(DIGEST_INTERVAL_S)
-        previous_cells, self._absent_cells = self._absent_cells, set()
-        digest = self._member.build_heartbeat(self._events.digest, Role.MEMBER)
-        for cell in self._member.roster.topology.district_cells[district]:
-            aggregators = self._routes.get_cell_route(cell).default_replicas
-            if not any(map(self._may_have_alert, aggregators)):
-                self._absent_cells.add(cell)
-            # A cell that has just returned may have answered only a poll.
-            if cell in self._absent_cells or cell in previous_cells:
-                for aggregator in aggregators:
-                    self._channel.send(aggregator, digest)
-
-    def _may_have_alert(self, aggregator: int) -> bool:
-        detector = self._detector
-        is_in_time = detector.is_awaited(aggregator) and not detector.is_overdue(aggregator)
-        return is_in_time or detector.has_answered_since(aggregator, self._sent_time)
 
     def _announce_to_districts(
         self, districts: Iterable[int], entry: TableEntry, position: int | None = None

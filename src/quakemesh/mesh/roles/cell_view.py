@@ -200,9 +200,14 @@ class CellView:
             else _SIGNED_PICK_COUNT_MAX
         )
         reports.unchecked_picks = (reports.unchecked_picks + signed_picks)[-count_max:]
-        if self._member.is_network_small:
+        live_count = len(self.members) - len(summary.offline_nodes)
+        if self._member.is_network_small or 2 * live_count <= len(self.members):
             # Every pick can be needed, and a polled aggregator repeats those of earlier quakes in turn.
-            count_max = max(count_max, _SIGNED_PICKS_PER_MEMBER * len(self.members))
+            count_max = max(
+                count_max,
+                _SIGNED_PICKS_PER_MEMBER
+                * (len(self.members) if self._member.is_network_small else live_count),
+            )
         reports.signed_picks = (*reports.signed_picks, *new_picks)[-count_max:]
         if self._changed_items:
             self._phase.record_pick()
