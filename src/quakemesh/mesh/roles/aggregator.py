@@ -26,7 +26,7 @@ from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Role, Summa
 from quakemesh.protocol.observations import pack_report
 from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.alarm_score import compute_site_level
-from quakemesh.seismology.types import PICK_AGE_S_MAX
+from quakemesh.seismology.types import LEVEL_MAX, PICK_AGE_S_MAX
 
 OBSERVATION_COUNT_MAX = 52
 SIGNED_PICK_COUNT_MAX = 4
@@ -36,6 +36,8 @@ _AMPLITUDE_INTERVAL_S = 0.08
 _LEVEL_INTERVAL_S = 0.1
 _EARLY_UPDATE_S = 0.75
 _PICK_INTERVAL_AFTER_WARNING_S = 0.21
+# No level in this cell can widen the alarm any more.
+_PICK_INTERVAL_AFTER_ALARM_S = 0.4
 # A refinement waits for those of the cell's other nodes, for this share of its record's duration.
 _LEADING_DELAY_SHARE = 1 / 16
 _DELAY_SHARE = 1 / 2
@@ -104,7 +106,7 @@ class Aggregator(RoleMachine):
         self._sent_offline_nodes: tuple[int, ...] = ()
         self._sent_late_nodes: tuple[int, ...] = ()
         self._start_time = activation.clock.monotonic
-        self._poll_time = self._fragment_poll_time = -math.inf
+        self._poll_time = self._fragment_poll_time = self._urgent_time = -math.inf
         self._pacer = SummaryPacer(activation.clock, detector, phase)
         self._summary_timer = activation.create_timer(self._send_summary)
         self._widening = WideningMonitor(
@@ -154,8 +156,11 @@ class Aggregator(RoleMachine):
             del picks[next(iter(picks))]
         self._members_without_sensor.discard(sender)
         slowdown = self._detector.health.slowdown
+        if is_early := previous is None or report.duration_s < _EARLY_UPDATE_S:
+            self._urgent_time = now
         if has_risen and self._levels.is_cell_urgent(report, self._iterate_latest_reports()):
             self._pacer.add_weight(_AMPLITUDE_WEIGHT)
+            self._urgent_time = now
             self._widening.record_level(compute_site_level(report))
             is_warned = self._phase.current is Phase.WARNED
             self._summary_timer.start_throttled(
@@ -167,10 +172,10 @@ class Aggregator(RoleMachine):
             return
         self._phase.record_pick()
         self._pacer.add_weight(1.0 if previous is None else _AMPLITUDE_WEIGHT)
-        is_early = previous is None or report.duration_s < _EARLY_UPDATE_S
         interval_s = _PICK_INTERVAL_S if is_early else _AMPLITUDE_INTERVAL_S
         if self._phase.current is Phase.WARNED:
-            interval_s = _PICK_INTERVAL_AFTER_WARNING_S
+            can_wait = self._member.is_cell_dense and not self._levels.is_urgent(LEVEL_MAX)
+            interval_s = _PICK_INTERVAL_AFTER_ALARM_S if can_wait else _PICK_INTERVAL_AFTER_WARNING_S
         self._summary_timer.start_throttled(interval_s * slowdown)
 
     def handle_poll(self, sender: int, poll: Poll) -> None:
@@ -304,8 +309,10 @@ class Aggregator(RoleMachine):
     def _send_summary(self) -> None:
         recent, offline_nodes = self._list_recent_picks(), self._list_offline_nodes()
         self._pacer.add_weight(len(set(offline_nodes).symmetric_difference(self._sent_offline_nodes)))
-        self._sent_offline_nodes = offline_nodes
-        self._sent_late_nodes = late_nodes = self._find_late_nodes()
+        late_nodes = self._find_late_nodes()
+        if (offline_nodes, late_nodes) != (self._sent_offline_nodes, self._sent_late_nodes):
+            self._urgent_time = self._clock.monotonic
+        self._sent_offline_nodes, self._sent_late_nodes = offline_nodes, late_nodes
         now = self._clock.monotonic
         for pick in recent:
             pick.published_time = min(pick.published_time, now)
@@ -314,8 +321,16 @@ class Aggregator(RoleMachine):
             self._clock.wall_ms, records, self._select_signed_picks(recent), offline_nodes, late_nodes
         )
         lifetime_s = min((pick.expiry_time - now for pick in recent), default=PICK_AGE_S_MAX)
+        # The later updates of a noise pick would otherwise double its traffic.
+        is_recent = (
+            now - max(self._urgent_time, self._poll_time)
+            < _REPETITION_AFTER_WARNING_S * self._detector.health.slowdown
+        )
+        needs_ack = (
+            is_recent or 2 * len(offline_nodes) >= len(self._members) or not self._member.is_cell_dense
+        )
         for route in self._list_district_routes():
-            route.publish(Summary, summary, lifetime_s, pacer=self._pacer)
+            route.publish(Summary, summary, lifetime_s, pacer=self._pacer, needs_ack=needs_ack)
             route.recheck_suspects()
 
     def _select_signed_picks(self, picks: list[_CellPick]) -> tuple[Pick, ...]:

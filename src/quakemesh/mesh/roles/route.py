@@ -42,6 +42,7 @@ class _Publication:
     expiry_time: float
     position: int | None
     pacer: SummaryPacer | None
+    needs_ack: bool
     sent_times: dict[int, float] = field(default_factory=dict)
 
 
@@ -109,6 +110,7 @@ class Route(Candidates):
         lifetime_s: float = _PUBLICATION_LIFETIME_S,
         position: int | None = None,
         pacer: SummaryPacer | None = None,
+        needs_ack: bool = True,
     ) -> None:
         """Deliver the latest `message` for `key` to whoever is a replica during the next `lifetime_s`.
 
@@ -116,7 +118,7 @@ class Route(Candidates):
         """
         self._publications.pop(key, None)
         now = self._clock.monotonic
-        self._publications[key] = _Publication(message, now, now + lifetime_s, position, pacer)
+        self._publications[key] = _Publication(message, now, now + lifetime_s, position, pacer, needs_ack)
         if len(self._publications) > _PUBLICATION_COUNT_MAX:
             del self._publications[next(iter(self._publications))]
         self.update_targets()
@@ -238,7 +240,7 @@ class Route(Candidates):
                 self._pacing_timer.start(delay_s)
                 continue
             publication.sent_times[target] = self._clock.monotonic
-            if pacer and not pacer.try_request_ack(target):
+            if not publication.needs_ack or (pacer and not pacer.try_request_ack(target)):
                 self._channel.send(target, publication.message)
             else:
                 self._channel.send_reliably(target, (self.role, key), publication.message)
