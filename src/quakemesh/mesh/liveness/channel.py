@@ -31,7 +31,7 @@ class _Transmission:
     sent_time: float
     departure_time: float
     """When the datagram leaves a slow uplink, plus a relay's extra round trip. Timeouts count from here."""
-    burst: Burst
+    burst: Burst = (0.0, 0)
     attempt: int = 1
     is_deferred: bool = False
     """It has been missed, and was not retransmitted."""
@@ -125,9 +125,7 @@ class Channel:
 
     def send_indirect_probe(self, peer: int, relay: int) -> None:
         now = self._clock.monotonic
-        self._send_datagram(
-            peer, self._get_path(peer), _Transmission(Ping, _PING, now, now, self.uplink.get_burst()), relay
-        )
+        self._send_datagram(peer, self._get_path(peer), _Transmission(Ping, _PING, now, now), relay)
 
     def get_departure_time(self) -> float:
         """Return when the queues on slow uplinks will have passed a request of now, or its answer."""
