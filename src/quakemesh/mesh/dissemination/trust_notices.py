@@ -84,7 +84,7 @@ class TrustNotices:
         """Return the role in which `sender` may speak to this member, which relays to all below its own."""
         member, topology = self._member, self._member.roster.topology
         district, roles = topology.get_district(sender), member.active_roles
-        if district is None or member.cell is None or Role.COMMITTEE in roles:
+        if district is None or member.cell is None or member.node_index in member.chain.current.members:
             return None
         if Role.ASSOCIATOR in roles or (Role.AGGREGATOR in roles and district == member.district):
             return self._routes.get_district_route(district)
