@@ -47,6 +47,16 @@ def test_associator_and_aggregator_do_not_add_up():
     assert send_forgery(cluster, senders) == set()
 
 
+@pytest.mark.parametrize("is_one_district", [True, False])
+def test_two_associators_are_believed_in_every_district_only_if_they_share_one(is_one_district):
+    cluster = ScriptedCluster(quakes=(), node_count=100, links=LOSSLESS_LINKS, district_size_max=48)
+    rank_associators = cluster.roster.topology.rank_associators
+    warned = send_forgery(cluster, [rank_associators(0)[0], rank_associators(0 if is_one_district else 1)[1]])
+    nodes = set(cluster.ordinary_nodes).difference(Signers(cluster).members)
+    assert warned >= nodes if is_one_district else warned == set()
+    assert warned.isdisjoint(cluster.gateways + cluster.committee)
+
+
 def test_ordinary_nodes_are_warned_without_probing_a_lost_committee():
     cluster = ScriptedCluster(node_count=80, links=LOSSLESS_LINKS)
     cluster.add_fault(KillFault(at_s=FIRST_P_S), cluster.committee)
