@@ -1,6 +1,7 @@
 """Members that exchange a message end up with the same roster, and nobody else learns or changes it."""
 
 import itertools
+import math
 
 import pytest
 from msgspec.structs import replace
@@ -56,12 +57,23 @@ def send_message(node, sender, message, key=None):
     return node.receive_datagram(payload, SOURCE, INSTANT)
 
 
+def drain_fragments(node):
+    """Return the fragments that wait for the uplink of `node`."""
+    datagrams = []
+    while node._roster_exchange._sender._timer.deadline < math.inf:
+        time = node.get_next_deadline()
+        datagrams += node.run_timers(Instant(time, NOW + time)).datagrams
+    return [datagram for datagram in datagrams if datagram.message_type == "BlockFragment"]
+
+
 def exchange_datagrams(nodes, datagrams):
     """Deliver `datagrams`, to which the answers are appended. Return the roster that was downloaded."""
     blocks = []
     for datagram in datagrams:
-        effects = nodes[datagram.peer].receive_datagram(datagram.payload, SOURCE, INSTANT)
-        datagrams += effects.datagrams
+        node = nodes[datagram.peer]
+        time = max(INSTANT.monotonic, node._clock.monotonic)
+        effects = node.receive_datagram(datagram.payload, SOURCE, Instant(time, NOW + time))
+        datagrams += effects.datagrams + drain_fragments(node)
         blocks += effects.roster_blocks
     return b"".join(blocks)
 
@@ -92,9 +104,12 @@ def test_only_members_get_an_answer(sender, message, key):
 
 def test_requests_cannot_fill_the_uplink_or_direct_fragments_to_another_address():
     node, request = start_node(FIRST, RECEIVER), BlockRequest(1, (1, 2, 3, 4))
-    datagrams = [datagram for _ in range(100) for datagram in send_message(node, 0, request).datagrams]
+    peers = sorted(set(range(100, 200)).difference(FIRST.topology.committee_ranking))
+    datagrams = [datagram for peer in peers for datagram in send_message(node, peer, request).datagrams]
+    assert len(datagrams) < 6
+    datagrams += drain_fragments(node)
     assert 60 < len(datagrams) < 75
-    assert {datagram.address for datagram in datagrams} == {FIRST.get_address(0)}
+    assert all(datagram.address == FIRST.get_address(datagram.peer) for datagram in datagrams)
 
 
 def test_damaged_fragment_is_dropped():
@@ -159,6 +174,19 @@ def test_roster_datagrams_of_one_peer_are_rate_limited():
     assert node.counters["dropped.rate_limited"] == 100
 
 
+def test_serving_a_roster_keeps_the_queue_of_a_home_uplink_short():
+    cluster = ScriptedCluster(quakes=(), node_count=200)
+    cluster.run_until(5)
+    cluster.limit_uplinks(1000, cluster.nodes)
+    cluster.hosts[cluster.list_holders("associator")[0]].replace_roster(cluster.build_next_roster())
+    queues_s = []
+    for _ in range(200):
+        cluster.run_for(0.02)
+        queues_s += [uplink._idle_time - cluster.network.now for uplink in cluster.network.uplinks.values()]
+    assert {cluster.get_node(member).roster.version for member in cluster.members} == {2}
+    assert max(queues_s) < 0.2
+
+
 def test_committee_gets_a_roster_first_while_many_peers_download_it():
     node, request = start_node(FIRST, RECEIVER), BlockRequest(1, (1, 2, 3, 4))
     candidates = {RECEIVER, REVOKED, *FIRST.initial_epoch.members, *FIRST.topology.committee_ranking}
@@ -167,7 +195,10 @@ def test_committee_gets_a_roster_first_while_many_peers_download_it():
         send_message(node, peer, request)
     assert send_message(node, last_peer, request).datagrams == []
     for member in FIRST.initial_epoch.members:
-        assert send_message(node, member, BlockRequest(1, (MANIFEST_INDEX, 0))).datagrams
+        send_message(node, member, BlockRequest(1, (MANIFEST_INDEX, 0)))
+    receivers = list(dict.fromkeys(datagram.peer for datagram in drain_fragments(node)))
+    assert tuple(receivers[:5]) == FIRST.initial_epoch.members
+    assert last_peer not in receivers
 
 
 def test_revoked_nodes_without_a_catalog_do_not_alert_among_themselves():

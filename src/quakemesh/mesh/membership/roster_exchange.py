@@ -10,11 +10,13 @@ import random
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from cachetools import TTLCache
 from nacl.signing import SigningKey
 
 from quakemesh.errors import VerificationError
+from quakemesh.mesh.membership.paced_sender import PacedSender
 from quakemesh.mesh.membership.roster_channel import Contact, RosterChannel
 from quakemesh.mesh.membership.roster_download import RosterDownload
 from quakemesh.mesh.timers import Scheduler, Timer
@@ -80,6 +82,7 @@ class RosterExchange:
         self._timeout_count = 0
         self._installation_deadline = -math.inf
         self._request_timer = Timer(scheduler, self._handle_timeout)
+        self._sender = PacedSender(table.uplink, scheduler)
 
     def handle_peer_version(self, peer: int, roster_version: int) -> None:
         self.peer_version_max = max(self.peer_version_max, roster_version)
@@ -92,14 +95,17 @@ class RosterExchange:
         self._own_blocks, self._download = RosterBlocks(table.roster), None
         self._installation_deadline = -math.inf
         self._offered_peers.clear()
+        self._sender.clear()
         cutoff_time = table.clock.monotonic - PATH_LIFETIME_S
         peers = [link.peer for link in table.links.values() if link.direct_time > cutoff_time]
         committee = self._chain.current.members if addresses_committee else ()
-        for peer in (*committee, *peers[-_OFFERED_PEER_COUNT_MAX:]):
+        for peer in committee:
             self._send_offer(peer)
         # Offers are not acknowledged, and a lost one would delay that ballot by two round trips.
         for peer in set(committee) - {table.node_index}:
             self._channel.send_to_member(peer, RosterOffer.from_roster(table.roster))
+        for peer in peers[-_OFFERED_PEER_COUNT_MAX:]:
+            self._sender.add_datagram(peer, partial(self._send_offer, peer))
 
     def send_introductions(self, suspects: Iterable[int]) -> None:
         """Offer the roster to a few earlier members that may be silent because theirs lacks this node."""
@@ -174,6 +180,8 @@ class RosterExchange:
             # The common budget is charged too, so the total rate stays the same, but cannot refuse them.
             budgets.append(self._candidate_budget)
         for block_index in request.block_indexes:
+            if (contact.peer, block_index, 0) in self._sender:
+                continue
             has_tokens = [budget.has_token(table.clock.monotonic) for budget in budgets]
             if block_index >= len(own.blocks) or not has_tokens[-1]:
                 return
@@ -184,9 +192,11 @@ class RosterExchange:
             for budget in budgets:
                 budget.tokens -= len(parts)
             for index, part in enumerate(parts):
-                self._channel.send_reply(
-                    contact, BlockFragment(request.version, block_index, index, len(parts), part)
-                )
+                fragment = BlockFragment(request.version, block_index, index, len(parts), part)
+                send = partial(self._channel.send_reply, contact, fragment)
+                # The key of the last fragment shows whether any of this block is still waiting.
+                key = (contact.peer, block_index, len(parts) - 1 - index)
+                self._sender.add_datagram(key, send, is_urgent=contact.peer in candidates)
 
     def _handle_fragment(self, contact: Contact, fragment: BlockFragment) -> None:
         download = self._download
