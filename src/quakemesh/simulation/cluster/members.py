@@ -29,7 +29,7 @@ from quakemesh.simulation.cluster.addresses import format_url
 from quakemesh.simulation.cluster.disk import KEY_FILE_NAME, FaultyDisk
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
-from quakemesh.simulation.cluster.priorities import apply_niceness
+from quakemesh.simulation.cluster.priorities import apply_niceness, combine_niceness
 from quakemesh.simulation.cluster.record_files import LOG_FILE_NAME, RECORDS_FILE_NAME
 from quakemesh.simulation.cluster.sensor import Sensor
 from quakemesh.simulation.cluster.tracer import Tracer
@@ -76,7 +76,7 @@ def run_members(host: Host, members: list[int]) -> None:
     }
     run_member = runners.get(plan.roles[members[0]], _run_node)
 
-    apply_niceness(host.niceness[members[0]])
+    apply_niceness(combine_niceness(host.niceness[members[0]], len(members)))
     if members[0] < plan.node_count:
         configure_collector()
         if time.time() < host.state.start_time:
