@@ -40,13 +40,15 @@ EARLIER_RULE = STORED_RULE._replace(support_gain=1e9)
 
 # The costs of an alarm after the S wave, and of a needless one, in seconds of delay.
 _LATE_COST_S = 6.0
-_NEEDLESS_COSTS_S = {"M2.5 to M3.5": 20.0, "M3.5 to M5": 4.5, "M5 to M6": 1.5, "real": 1.5}
+_NEEDLESS_COSTS_S = {"M2.5 to M3.5": 12.0, "M3.5 to M5": 2.0, "M5 to M6": 1.0, "real": 1.0}
 _DELAY_WEIGHTS = {"M6+": 0.45, "M6+, impulsive": 0.1, "M5 to M6": 0.1, "real": 0.25, "outside": 0.1}
 # The goal is a p99, so a delay beyond it counts this many times more.
 _GOAL_S, _EXCESS_DELAY_WEIGHT = 2.0, 2.0
 _DELAY_S_MAX = 6.0
-# A margin for other quakes, and the cost of each share of the residents beyond it.
-_EARLIER_SHARE, _TOLERATED_SHARE, _REGRESSION_COST_S = 0.9, 0.002, 10.0
+# The limits for late and for needless alarms, relative to `EARLIER_RULE`. With its own detector, that rule
+# had 0.5 to 0.95 times the late alarms on the training cases, and 1.1 to 1.3 times the needless ones.
+_EARLIER_RATIOS = np.array([0.6, 1.2])
+_TOLERATED_SHARE, _REGRESSION_COST_S = 0.002, 10.0
 
 _DISTANCE_STEP_KM, _TIME_STEP_S, _CODE_MAX = 0.25, 0.05, 255
 _DISTANCES_KM = np.concatenate([[0.0], np.geomspace(0.5, 400.0, 120)])
@@ -166,7 +168,7 @@ class RuleTable:
             weight, needless_cost_s = _DELAY_WEIGHTS.get(key[1], 0), _NEEDLESS_COSTS_S.get(key[1], 0)
             cost_s += weight * (mean_delays_s[key] + _LATE_COST_S * late_share)
             cost_s += needless_weight * needless_cost_s * needless_share
-            limits = _EARLIER_SHARE * np.array(self._earlier_rates[key]) + _TOLERATED_SHARE
+            limits = _EARLIER_RATIOS * self._earlier_rates[key] + _TOLERATED_SHARE
             excesses = np.subtract((late_share * bool(weight), needless_share), limits)
             cost_s += _REGRESSION_COST_S * excesses.clip(0).sum()
         return cost_s / len(np.unique(self.residents.node_counts))

@@ -169,11 +169,19 @@ def test_reports_in_flight_do_not_lower_the_level_of_the_first_picks():
     assert find_peaks(field, 0.8)[0].level > 1
 
 
+def test_first_picks_of_a_dense_network_count_unless_they_are_adjacent():
+    stations = draw_stations(480, 3.4)
+    add_onsets(scattered_field := build_field(stations), range(20), 2.0)
+    add_onsets(adjacent_field := build_field(stations), list_nearest_nodes(stations, 30), 2.0)
+    assert find_peaks(scattered_field, 0.6)[0].level > 1
+    assert find_peaks(adjacent_field, 0.6) == []
+
+
 def test_few_high_levels_among_the_first_picks_raise_no_onset_level():
     field, nodes = build_field(draw_stations(30, 2.0)), np.arange(30)
     add_triggers(field, nodes)
     add_onsets(field, nodes[::2], 2.0)
-    assert find_peaks(field, 0.8) == []
+    assert [peak.level for peak in find_peaks(field, 0.8)] == [0.1 * DEFAULT_SCORE_RULE.measured_gain]
 
 
 @pytest.mark.parametrize(("node_count", "side_km", "is_noticed"), [(2400, 9.5, False), (30, 2.0, True)])

@@ -1,8 +1,7 @@
 """The observed shaking of one district: the horizontal peak that each neighborhood's sites forecast.
 
-A neighborhood is the nearest sites around a point, or in a dense network a sample of all sites within a few
-kilometers. Its level is the higher of two order statistics: of the onset scores of its first picks, and of
-the measured peaks of all its sites. Each needs more sites than one bus, one wrong gain or position, or the
+A neighborhood's level is the higher of two order statistics: of the onset levels of its first picks, and of
+the measured levels of its sites. Each needs more sites than one bus, one wrong gain or position, or the
 threat model's stolen keys can supply. Neither waits for a site whose reports are late or have ended.
 """
 
@@ -16,6 +15,12 @@ import numpy as np
 from cachetools import LRUCache
 
 from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity
+from quakemesh.seismology.alarm_neighborhoods import (
+    ANCHOR_SPACING_KM,
+    group_sites,
+    list_neighborhoods,
+    sample_sites,
+)
 from quakemesh.seismology.alarm_score import compute_site_levels, get_level
 from quakemesh.seismology.classification.gates import FORGED_NODE_COUNT_MAX
 from quakemesh.seismology.geometry import LocalProjection, compute_distance_km, compute_median
@@ -40,10 +45,6 @@ PEAK_LEVEL_MIN = 0.12
 QUAKE_FREQUENCY_HZ_MAX = 8.0
 """Strong records have a median of 4 to 7 Hz. Thunder, buses, machines and sirens are mostly faster."""
 
-_ANCHOR_SPACING_KM = 2.0
-_ANCHOR_COUNT_MAX = 256
-_SITE_COUNT, _SITE_COUNT_MAX = 24, 96
-_RADIUS_KM_MIN, _RADIUS_KM_MAX = 2.5, 10.0
 _NEARBY_RADIUS_KM = 2 * QUORUM_DISTANCE_KM_MAX
 _HONEST_SITE_COUNT = FORGED_NODE_COUNT_MAX + 1
 # The first picks have the longest records. Taking them in order of receipt leaves out the late nodes.
@@ -95,7 +96,8 @@ class ShakingField:
         self._pick_count = 0
         self.has_updates = False
         """Without them, as in a plain picks file, nothing shows how long shaking lasts."""
-        self._neighborhoods = _build_neighborhoods(self._points)
+        rows = list_neighborhoods(self._points)
+        self._neighborhoods, self._blocks = sample_sites(rows, self._points), group_sites(rows, self._points)
         self._anchors = self._points[self._neighborhoods[:, 0]]
         self._unalarmed_anchors: LRUCache[AlarmArea, BoolArray] = LRUCache(_CACHED_AREA_COUNT)
         self._observations: OrderedDict[tuple[int, float], Observation] = OrderedDict()
@@ -158,7 +160,8 @@ class ShakingField:
             return []
         is_live = self.find_live_sites()
         live_counts = is_live[self._neighborhoods].sum(axis=1)
-        rows = np.flatnonzero(is_high[self._neighborhoods].sum(axis=1) >= _count_required_sites(live_counts))
+        high_counts = np.count_nonzero(is_high[self._blocks].reshape(len(live_counts), -1), axis=1)
+        rows = np.flatnonzero(high_counts >= _count_required_sites(live_counts))
         if not len(rows):
             return []
         site_levels = self._onset_levels, has_pick * self._measured_levels
@@ -176,7 +179,7 @@ class ShakingField:
             deciding_sites = selected[site_levels[best][selected] >= level]
             peak, center = self._build_peak(sites, deciding_sites, min(level, LEVEL_MAX), is_live, now)
             peaks.append(peak)
-            priorities[np.abs(anchors - center) <= peak.radius_km + _ANCHOR_SPACING_KM / 2] = 0.0
+            priorities[np.abs(anchors - center) <= peak.radius_km + ANCHOR_SPACING_KM / 2] = 0.0
             priorities[index] = 0.0
         return peaks
 
@@ -187,12 +190,16 @@ class ShakingField:
     def select_first_picks(self, rows: IndexArray, is_live: BoolArray, now: float) -> Selection:
         """Return the first picks of the latest wave in the neighborhoods `rows`, padded with no site."""
         sites, is_recent = self._neighborhoods[rows], np.abs(now - self._arrival_times) < WAVE_DURATION_S
-        numbers = np.where(is_recent, self._pick_numbers, self._pick_count + 1)[sites]
-        first_sites = np.take_along_axis(sites, numbers.argsort()[:, :_FIRST_PICK_COUNT], axis=1)
+        # One integer holds a pick's number and its site, so the minimum and the sort keep them together.
+        numbers, site_count = np.where(is_recent, self._pick_numbers, self._pick_count + 1), len(is_live)
+        keys = (numbers * site_count + np.arange(site_count))[self._blocks[rows]].min(axis=1)
+        first_sites = np.sort(keys)[:, :_FIRST_PICK_COUNT] % site_count
         is_counted = is_recent[first_sites]
+        live_counts = (is_live | is_recent)[sites].sum(axis=1)
+        # Where a wave would give many picks, the few of one bus must not be all that count.
+        counts = np.maximum(is_counted.sum(axis=1), np.minimum(live_counts // 3, _FIRST_PICK_COUNT))
         ranks = np.maximum(
-            _count_required_sites((is_live | is_recent)[sites].sum(axis=1)),
-            np.ceil(_FIRST_PICK_SHARE * is_counted.sum(axis=1)).astype(int),
+            _count_required_sites(live_counts), np.ceil(_FIRST_PICK_SHARE * counts).astype(int)
         )
         return Selection(np.where(is_counted, first_sites, len(self._points)), ranks)
 
@@ -249,10 +256,10 @@ class ShakingField:
         """Return the peak and its center. The picks of an earlier wave than the deciding ones are ignored."""
         deciding_times = self._arrival_times[deciding_sites]
         in_wave = self._arrival_times[sites] >= deciding_times.min()
-        points = self._points[sites[in_wave | is_live[sites]]]
+        points = self._points[np.union1d(sites[in_wave | is_live[sites]], deciding_sites)]
         center = complex(points.mean())
         latitude, longitude = map(float, self._projection.to_degrees(center.real, center.imag))
-        wave_sites = sites[in_wave]
+        wave_sites = np.union1d(sites[in_wave], deciding_sites)
         rank = max(min(len(deciding_sites), _HONEST_SITE_COUNT), math.ceil(len(wave_sites) / 2))
         peak = ShakingPeak(
             round(latitude, 3),
@@ -261,7 +268,7 @@ class ShakingField:
             level,
             np.sort(self._amplitudes[wave_sites]).item(-rank),
             float(compute_median(deciding_times)),
-            self._has_strong_shaking(sites, wave_sites, center, is_live, now),
+            self._has_strong_shaking(sites, sites[in_wave], center, is_live, now),
             bool(np.count_nonzero(self._has_onset[wave_sites]) >= _ONSET_SITE_SHARE * len(wave_sites)),
         )
         return peak, center
@@ -302,21 +309,3 @@ def _count_required_sites(live_counts: IndexArray) -> IndexArray:
     """Return a majority, up to a count that stolen keys cannot reach."""
     counts: IndexArray = np.clip(live_counts // 2 + 1, QUORUM_SITE_COUNT, _HONEST_SITE_COUNT)
     return counts
-
-
-def _build_neighborhoods(points: np.ndarray) -> IndexArray:
-    """Return rows of sites, nearest first, padded with `len(points)`. `points` are complex km."""
-    spacing_km = _ANCHOR_SPACING_KM
-    while len(anchors := np.unique(np.round(points / spacing_km), return_index=True)[1]) > _ANCHOR_COUNT_MAX:
-        spacing_km *= 1.25
-    rows = np.full((len(anchors), _SITE_COUNT_MAX), len(points))
-    for row, anchor in zip(rows, anchors, strict=True):
-        distances_km = np.abs(points - points[anchor])
-        order = distances_km.argsort(kind="stable")
-        dense_count, count_max, quorum_count = distances_km[order].searchsorted(
-            [_RADIUS_KM_MIN, _RADIUS_KM_MAX, QUORUM_DISTANCE_KM_MAX], side="right"
-        )
-        count = max(dense_count, min(_SITE_COUNT, count_max), min(QUORUM_NODE_COUNT + 1, quorum_count))
-        sites = order[np.linspace(0, count - 1, min(count, _SITE_COUNT_MAX)).round().astype(int)]
-        row[: len(sites)] = sites
-    return rows[:, : max(QUORUM_SITE_COUNT, (rows < len(points)).sum(axis=1).max())]

@@ -53,13 +53,13 @@ class AlarmRule(NamedTuple):
     """
 
     lower_sigma_count: float = 0.35
-    pivot_magnitude: float = 3.94
+    pivot_magnitude: float = 3.84
     gain: float = 2.67
     upper_sigma_count: float = 1.94
-    support_gain: float = 3.07
+    support_gain: float = 3.13
     radius_share: float = 0.3
-    depth_km: float = 10.61
-    decay_exponent: float = 1.29
+    depth_km: float = 10.68
+    decay_exponent: float = 1.37
 
 
 DEFAULT_RULE = AlarmRule()

@@ -38,12 +38,12 @@ class ScoreRule(NamedTuple):
     frequency above `corner_frequency_hz`, and with the record's duration, to the power of their exponents.
     """
 
-    measured_gain: float = 1.17
-    onset_gain: float = 1.65
-    growth_exponent: float = 0.86
-    corner_frequency_hz: float = 5.94
-    frequency_exponent: float = 1.34
-    duration_exponent: float = 0.35
+    measured_gain: float = 1.38
+    onset_gain: float = 2.41
+    growth_exponent: float = 1.0
+    corner_frequency_hz: float = 5.81
+    frequency_exponent: float = 2.37
+    duration_exponent: float = 0.69
 
 
 DEFAULT_SCORE_RULE = ScoreRule()
