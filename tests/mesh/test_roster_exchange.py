@@ -178,12 +178,13 @@ def test_serving_a_roster_keeps_the_queue_of_a_home_uplink_short():
     cluster = ScriptedCluster(quakes=(), node_count=200)
     cluster.run_until(5)
     cluster.limit_uplinks(1000, cluster.nodes)
-    cluster.hosts[cluster.list_holders("associator")[0]].replace_roster(cluster.build_next_roster())
+    roster = cluster.build_next_roster(revoked := cluster.ordinary_nodes[::20])
+    cluster.hosts[cluster.list_holders("aggregator")[0]].replace_roster(roster)
     queues_s = []
     for _ in range(200):
         cluster.run_for(0.02)
         queues_s += [uplink._idle_time - cluster.network.now for uplink in cluster.network.uplinks.values()]
-    assert {cluster.get_node(member).roster.version for member in cluster.members} == {2}
+    assert {cluster.get_node(member).roster.version for member in set(cluster.members) - set(revoked)} == {2}
     assert max(queues_s) < 0.2
 
 
