@@ -78,7 +78,7 @@ class CellRelay:
     def relay_entry(self, entry: TableEntry) -> None:
         alert, now = entry.alert, self._clock.monotonic
         event = self._events.setdefault(alert.event_id, _Event(entry, now))
-        is_update = event.entry is not entry and event.entry.is_plain and entry.is_plain
+        is_update = event.entry is not entry and _is_update(event.entry, entry)
         urgent_members = self._select_urgent_members(entry)
         event.entry = entry
         other_members = set(self._member.cell_members).difference(urgent_members)
@@ -93,9 +93,11 @@ class CellRelay:
         is_last_widening = self._has_just_alarmed_network(event)
         if not is_update:
             announce_entry(self._channel, sorted(other_members), Role.MEMBER, entry, needs_ack=False)
-        elif self._member.is_network_small or is_last_widening:
+        elif is_last_widening:
             # Members that were alarmed earlier send urgent levels until they have such a version.
             self._send_refinements(can_wait=False)
+        elif self._member.is_network_small:
+            self._send_refinements()
         elif other_members:
             hold_s = _HOLD_AGE_RATIO * (now - event.first_time)
             self._refinement_timer.start(min(max(hold_s, _HOLD_S_MIN), _HOLD_S_MAX))
@@ -128,7 +130,7 @@ class CellRelay:
         return list(compress(members, self._urgency.mark_members(entry, members, thresholds).tolist()))
 
     def _send_urgent_entry(self, entry: TableEntry, members: list[int]) -> None:
-        if entry.is_plain and not self._member.is_network_small:
+        if not (entry.is_emergency or self._member.is_network_small):
             self.shared_delivery.send_entry(entry, set(members))
             return
         # Each aggregator begins with another third of the members.
@@ -139,9 +141,9 @@ class CellRelay:
 
     def _send_refinements(self, can_wait: bool = True) -> None:
         is_network_small, is_congested = self._member.is_network_small, self._health.is_congested
-        is_busy = is_congested or self._channel.uplink.total_queue_s > IDLE_QUEUE_S_MAX
-        if can_wait and is_busy and self._has_live_alert():
-            self._refinement_timer.start(_HOLD_S_MIN)
+        queue_s = self._channel.uplink.total_queue_s
+        if can_wait and (is_congested or queue_s > IDLE_QUEUE_S_MAX) and self._has_live_alert():
+            self._refinement_timer.start(_HOLD_S_MIN if is_congested else queue_s)
             return
         self._held_digests.clear()
         for event in self._events.values():
@@ -156,3 +158,10 @@ class CellRelay:
                 ):
                     self.absent_members.expect_answers(members)
                 announce_entry(self._channel, members, Role.MEMBER, event.entry, needs_ack)
+
+
+def _is_update(previous: TableEntry, entry: TableEntry) -> bool:
+    """Return whether `entry` changes only the estimate. A merge or a cancellation goes to every member."""
+    is_active = previous.alert.status == entry.alert.status == "active"
+    has_same_links = previous.alert.linked_event_ids == entry.alert.linked_event_ids
+    return is_active and has_same_links and previous.is_emergency == entry.is_emergency

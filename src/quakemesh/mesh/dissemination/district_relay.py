@@ -31,8 +31,8 @@ class DistrictRelay:
         self._health = health
         self._routes = routes
         self._urgency = UrgencyFilter(member, scheduler.clock)
-        # By event ID and cell. A later version takes the turn of the one that it replaces.
-        self._waiting_entries: dict[tuple[str, int], TableEntry] = {}
+        # By event ID, emergency flag and cell. A later version takes the turn of the one that it replaces.
+        self._waiting_entries: dict[tuple[str, bool, int], TableEntry] = {}
         self._refinement_timer = scheduler.create_timer(self._send_refinements)
 
     def relay_entry(self, entry: TableEntry, district: int) -> None:
@@ -40,14 +40,14 @@ class DistrictRelay:
         cells = topology.district_cells[district]
         members = [node for cell in cells for node in topology.cell_members[cell].tolist()]
         urgent_members = set(compress(members, self._urgency.mark_members(entry, members).tolist()))
-        can_wait = entry.is_plain and entry.can_start_warning(self._clock)
+        can_wait = entry.can_start_warning(self._clock)
         position = self._routes.get_district_route(district).get_own_position()
         for cell in cells:
             is_refinement = can_wait and urgent_members.isdisjoint(topology.cell_members[cell].tolist())
             if is_refinement and len(self._waiting_entries) < _WAITING_COUNT_MAX:
-                self._waiting_entries[event_id, cell] = entry
+                self._waiting_entries[event_id, entry.is_emergency, cell] = entry
             else:
-                self._waiting_entries.pop((event_id, cell), None)
+                self._waiting_entries.pop((event_id, entry.is_emergency, cell), None)
                 self._announce_to_cell(entry, cell, position)
         self._send_refinements()
 
@@ -58,7 +58,7 @@ class DistrictRelay:
         cells = self._member.roster.topology.district_cells[district]
         position = self._routes.get_district_route(district).get_own_position()
         while self._waiting_entries and uplink.total_queue_s <= IDLE_QUEUE_S_MAX:
-            key = _, cell = next(iter(self._waiting_entries))
+            key = _, _, cell = next(iter(self._waiting_entries))
             entry = self._waiting_entries.pop(key)
             # A new roster may have renumbered the cells.
             if cell in cells:

@@ -38,10 +38,5 @@ class TableEntry:
     def is_emergency(self) -> bool:
         return self.certificate.epoch.emergency
 
-    @property
-    def is_plain(self) -> bool:
-        """False for a cancellation, and for any sign of a partition, in which replicas may disagree."""
-        return not self.is_emergency and self.alert.status == "active" and not self.alert.linked_event_ids
-
     def can_start_warning(self, clock: Clock) -> bool:
         return self.alert.status == "active" and clock.monotonic <= self.deadline

@@ -32,21 +32,21 @@ class UrgencyFilter:
     def __init__(self, member: LocalMember, clock: Clock) -> None:
         self._member = member
         self._clock = clock
-        self._forecasts: FIFOCache[str, _Forecast] = FIFOCache(EVENT_COUNT_MAX)
+        self._forecasts: FIFOCache[tuple[str, bool], _Forecast] = FIFOCache(EVENT_COUNT_MAX)
 
     def mark_members(
         self, entry: TableEntry, members: list[int], thresholds: FloatArray | float = DEFAULT_ALARM_INTENSITY
     ) -> BoolArray:
         """Return a mask of `members`. Where a threshold is NaN, any rise of the intensity is urgent."""
         alert, roster = entry.alert, self._member.roster
+        # A member may have refused the emergency versions of an ID.
+        key = alert.event_id, entry.is_emergency
         if not entry.can_start_warning(self._clock):
-            self._forecasts.pop(alert.event_id, None)
+            self._forecasts.pop(key, None)
             return np.zeros(len(members), np.bool_)
-        forecast = self._forecasts.get(alert.event_id)
+        forecast = self._forecasts.get(key)
         if is_first := forecast is None or forecast.roster_version != roster.version:
-            forecast = self._forecasts[alert.event_id] = _Forecast(
-                alert, roster.version, np.zeros(len(members))
-            )
+            forecast = self._forecasts[key] = _Forecast(alert, roster.version, np.zeros(len(members)))
         assert forecast is not None
         first, previous = forecast.first_alert, forecast.intensities
         if (alert.expiry_time, alert.is_shadow) != (first.expiry_time, first.is_shadow):
