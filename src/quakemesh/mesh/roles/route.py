@@ -24,6 +24,7 @@ from quakemesh.protocol.topology import Ranking
 # The first stage of a search in a partition expects this many answers for each replica.
 _SEARCH_MARGIN = 1.5
 _FIRST_STAGE_RATIO_MAX = 16
+_SMALL_NETWORK_STAGE_RATIO = 3
 _SENDER_COUNT_MAX = 60
 _COMMITTEE_TARGET_COUNT = 10
 # An aggregator is monitored by a whole cell.
@@ -77,6 +78,16 @@ class Route(Candidates):
     @property
     def is_searching(self) -> bool:
         return self._search_time is not None
+
+    @property
+    def may_fail_over_here(self) -> bool:
+        """True while a search for a pick's recipients may end at this node."""
+        is_urgent = self.is_searching and self._phase.current is Phase.DETECTING
+        return (
+            is_urgent
+            and self._detector.health.is_prompt
+            and not self.is_distant_candidate(self._member.node_index)
+        )
 
     def verify_claim(self, peer: int) -> None:
         """If `peer` is not a replica, find out whether those who outrank it have failed."""
@@ -200,7 +211,13 @@ class Route(Candidates):
         """Continue the search that began at `search_time`, and return its best responders so far."""
         start_time = self._get_cutoff_time(self._clock.monotonic - search_time + RESULT_AGE_S_MAX)
         if self._phase.current is not Phase.QUIET or not self._detector.connectivity.is_isolated:
-            self._advance_search(start_time)
+            # In a small network, one wider stage costs less than the round trip of a second one.
+            is_cheap = (
+                self._member.is_network_small
+                and self._phase.current is Phase.DETECTING
+                and not self._is_outside
+            )
+            self._advance_search(start_time, _SMALL_NETWORK_STAGE_RATIO * self._replica_count * is_cheap)
         if self._detector.connectivity.ack_time < search_time:
             # If this node's own link has failed, it must not take the role itself.
             return []

@@ -65,6 +65,9 @@ class Routes:
         for route in self._routes.values():
             if not route.is_settled:
                 route.update_targets()
+        if (cell := self._member.cell) is not None and self.get_cell_route(cell).may_fail_over_here:
+            # The associators may have failed too, and the two searches then run in parallel.
+            self.get_own_route(Role.ASSOCIATOR).check_replicas()
 
     def handle_suspects_changed(self) -> None:
         for route in self._routes.values():
