@@ -37,7 +37,8 @@ class ServerOptions:
         if self.credentials is None:
             return None
         certificate_file = self.directory / "server.pem"
-        certificate_file.write_text(self.credentials.server_pem)
+        if not certificate_file.exists():  # An earlier server may be reading it.
+            certificate_file.write_text(self.credentials.server_pem)
         return certificate_file
 
 
