@@ -1,6 +1,7 @@
 """What is known about one warning. Every signed version is complete, so only the newest of each ID counts."""
 
 import math
+from functools import cached_property
 from typing import Self
 
 import msgspec
@@ -31,7 +32,7 @@ class AlertVersion(msgspec.Struct, frozen=True):
         return self.alert.status == "active" and now <= self.deadline
 
 
-class WarningState(msgspec.Struct, frozen=True):
+class WarningState(msgspec.Struct, frozen=True, dict=True):
     """One quake or drill. `versions` has the newest of each of its event IDs, and is sorted by ID.
 
     `warning_id` is the first ID that was received. If two warnings prove to be one, the lower ID remains.
@@ -41,7 +42,7 @@ class WarningState(msgspec.Struct, frozen=True):
     versions: tuple[AlertVersion, ...]
     explanation: SignedExplanation | None = None
 
-    @property
+    @cached_property
     def event_ids(self) -> frozenset[str]:
         """Includes the IDs that are known only from links."""
         return frozenset((self.warning_id,)).union(*(item.alert.related_event_ids for item in self.versions))
