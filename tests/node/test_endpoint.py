@@ -1,4 +1,4 @@
-"""The start of a member's UDP endpoint."""
+"""The start of a member's UDP endpoint, and the order in which it handles datagrams."""
 
 from unittest.mock import Mock
 
@@ -6,6 +6,8 @@ import uvloop
 
 from quakemesh.member import endpoint
 from quakemesh.member.environment import Environment
+from quakemesh.protocol import wire
+from quakemesh.protocol.messages import Ping, Summary
 from support.waiting import wait_until
 from tests.node.loopback import write_network
 
@@ -31,3 +33,24 @@ def test_no_datagram_is_handled_before_the_caller_has_the_endpoint(tmp_path, mon
 
     monkeypatch.setattr(endpoint, "_bind_socket", bind_with_waiting_datagram)
     uvloop.run(start_member())
+
+
+def test_message_at_the_end_of_the_socket_overtakes_the_waiting_summaries(tmp_path, monkeypatch):
+    bind_socket, payloads, sockets = endpoint._bind_socket, [], []
+    *summaries, ping = (
+        wire.encode_datagram(bytes(32), wire.Header(1, counter, needs_ack=False), message)
+        for counter, message in enumerate([*[Summary(0, b"", ())] * 100, Ping()])
+    )
+
+    async def receive_burst():
+        environment = Environment(wrap_receive=lambda _: lambda payload, _source: payloads.append(payload))
+        async with endpoint.open_endpoint(write_network(tmp_path)[0].mesh, environment, Mock()):
+            for payload in (*summaries, ping):
+                sockets[0].sendto(payload, ("127.0.0.1", sockets[0].getsockname()[1]))
+            await wait_until(lambda: len(payloads) > len(summaries))
+
+    monkeypatch.setattr(
+        endpoint, "_bind_socket", lambda address: sockets.append(bind_socket(address)) or sockets[0]
+    )
+    uvloop.run(receive_burst())
+    assert payloads == [ping, *summaries]

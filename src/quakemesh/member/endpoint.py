@@ -23,6 +23,7 @@ from quakemesh.member.reachability_monitor import ReachabilityMonitor
 from quakemesh.mesh.clock import STEP_CHECK_INTERVAL_S, Instant
 from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.mesh.mesh_node import MeshNode
+from quakemesh.mesh.transport.inbox import DATAGRAM_COUNT_MAX, Inbox
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.reachability import PROBE_PREFIX
@@ -31,6 +32,9 @@ from quakemesh.protocol.roster_transfer import Block
 from quakemesh.side_jobs import run_with_restart
 
 _RECEIVE_BUFFER_BYTES = 2 * 1024 * 1024
+# libuv reads this many datagrams before it runs timers.
+_BATCH_SIZE = 32
+_READ_BYTES_MAX = 2048
 _TIMER_RESOLUTION_S = 0.001
 _READ_TIMEOUT_S = 2.0
 
@@ -83,6 +87,9 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self.node = node
         self.reachability_monitor = ReachabilityMonitor(node)
         self.received_rosters: asyncio.Queue[list[Block]] = asyncio.Queue(1)
+        self._socket = udp_socket
+        self._inbox = Inbox()
+        self._batch_handle: asyncio.Handle | None = None
         self._socket_poll = select.poll()
         self._socket_poll.register(udp_socket, select.POLLIN)
         self._environment = environment
@@ -107,6 +114,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self.execute_effects(self.node.start(self.read_clock()))
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._inbox.clear()
         if self._timer is not None:
             self._timer.cancel()
 
@@ -114,9 +122,8 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         if data.startswith(PROBE_PREFIX):
             self.reachability_monitor.handle_probe(data)
         elif self._is_started:
-            start_time = self._get_monotonic_time()
-            self._receive(data, addr)
-            self.node.record_datagram_cost(self._get_monotonic_time() - start_time)
+            self._inbox.add_datagram(data, addr)
+            self._schedule_batch()
 
     def replace_roster(self, roster: Roster) -> None:
         self.execute_effects(self.node.replace_roster(roster, self.read_clock()))
@@ -140,6 +147,25 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         if effects.roster_blocks and not self.received_rosters.full():
             self.received_rosters.put_nowait(effects.roster_blocks)
 
+    def _schedule_batch(self) -> None:
+        if self._inbox and self._batch_handle is None:
+            self._batch_handle = self._loop.call_soon(self._handle_batch)
+
+    def _handle_batch(self) -> None:
+        try:
+            if len(self._inbox) >= _BATCH_SIZE:
+                # A certificate may wait at the end of the socket's queue.
+                with contextlib.suppress(OSError):
+                    for _ in range(DATAGRAM_COUNT_MAX - len(self._inbox)):
+                        self.datagram_received(*self._socket.recvfrom(_READ_BYTES_MAX))
+            for _ in range(min(len(self._inbox), _BATCH_SIZE)):
+                start_time = self._get_monotonic_time()
+                self._receive(*self._inbox.pop_datagram())
+                self.node.record_datagram_cost(self._get_monotonic_time() - start_time)
+        finally:
+            self._batch_handle = None
+            self._schedule_batch()
+
     def _receive_datagram(self, payload: bytes, source: Address) -> None:
         self.execute_effects(self.node.receive_datagram(payload, source, self.read_clock()))
 
@@ -160,7 +186,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
     def _run_timers(self) -> None:
         self._timer = None
         try:
-            has_unread_datagrams = bool(self._socket_poll.poll(0))
+            has_unread_datagrams = bool(self._inbox or self._socket_poll.poll(0))
             self.execute_effects(self.node.run_timers(self.read_clock(), has_unread_datagrams))
         finally:
             self._schedule_timer()

@@ -74,6 +74,11 @@ def has_frame(payload: bytes) -> bool:
     return payload[_FLAGS_OFFSET] & _HAS_FRAME != 0
 
 
+def peek_message_tag(payload: bytes) -> int | None:
+    """Return the unauthenticated tag that follows the header of a message's array, or None for a frame."""
+    return None if len(payload) <= _HEADER.size + 1 or has_frame(payload) else payload[_HEADER.size + 1]
+
+
 def decode_header(payload: bytes) -> Header:
     """Return the header, which is not authenticated until `verify_tag` has passed."""
     if not _HEADER.size + _TAG_BYTES < len(payload) <= DATAGRAM_BYTES_MAX:

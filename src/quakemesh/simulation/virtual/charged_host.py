@@ -9,6 +9,7 @@ from nacl.signing import SigningKey
 from quakemesh.mesh.clock import Instant
 from quakemesh.mesh.effects import Effects
 from quakemesh.mesh.mesh_node import MeshNode
+from quakemesh.mesh.transport.inbox import Inbox
 from quakemesh.protocol.roster import Address, Roster
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 from quakemesh.simulation.checker.history import History
@@ -16,7 +17,6 @@ from quakemesh.simulation.virtual.cpu import OPERATION_COSTS_US, CorePool, Opera
 from quakemesh.simulation.virtual.host import NodeInput, VirtualHost
 from quakemesh.simulation.virtual.network import VirtualNetwork
 
-_SOCKET_QUEUE_LENGTH = 2000
 _TIME_SLICE_S = 0.003
 # A real node has long finished with earlier samples, so they delay no output.
 _SAMPLED_S_MAX = 1.0
@@ -40,7 +40,7 @@ class ChargedHost(VirtualHost):
         super().__init__(network, history, roster, member, key)
         self._cores = cores
         self._slowdown = slowdown
-        self._datagrams: deque[NodeInput] = deque()
+        self._datagrams = Inbox()
         self._callbacks: deque[NodeInput] = deque()
         self._read_count = 0
         self._slice_end_time = 0.0
@@ -55,8 +55,8 @@ class ChargedHost(VirtualHost):
         self._callbacks.clear()
 
     def receive_datagram(self, payload: bytes, source: Address) -> None:
-        if self.node is not None and len(self._datagrams) < _SOCKET_QUEUE_LENGTH:
-            self._datagrams.append(lambda node, now: node.receive_datagram(payload, source, now))
+        if self.node is not None:
+            self._datagrams.add_datagram(payload, source)
             self._request_core()
 
     def report_picker_output(self, output: Trigger | AmplitudeUpdate) -> None:
@@ -73,6 +73,9 @@ class ChargedHost(VirtualHost):
 
     def _call_timers(self, node: MeshNode, now: Instant) -> Effects:
         return node.run_timers(now, has_unread_datagrams=bool(self._datagrams))
+
+    def _read_datagram(self, node: MeshNode, now: Instant) -> Effects:
+        return node.receive_datagram(*self._datagrams.pop_datagram(), now)
 
     def _has_work(self) -> bool:
         return bool(self._callbacks or self._datagrams) and not self._pause_count
@@ -97,8 +100,8 @@ class ChargedHost(VirtualHost):
             return
         is_datagram = bool(self._datagrams) and (not self._callbacks or self._read_count < _READ_BATCH_SIZE)
         self._read_count = self._read_count % _READ_BATCH_SIZE + 1 if is_datagram else _READ_BATCH_SIZE
-        queue = self._datagrams if is_datagram else self._callbacks
-        effects, operations = self._count_operations(queue.popleft(), node)
+        node_input = self._read_datagram if is_datagram else self._callbacks.popleft()
+        effects, operations = self._count_operations(node_input, node)
         duration_s = sum(map(operator.mul, operations, OPERATION_COSTS_US)) * self._slowdown / 1e6
         self.cpu_s += duration_s
         if is_datagram:
