@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -84,5 +86,5 @@ def test_larger_rupture_is_never_weaker_at_the_same_time():
 
 def test_association_error_widens_the_epicenter_uncertainty():
     observations = [Observation(node, 0.0, 0.1, 1.0) for node in range(len(DISTANCES_KM))]
-    source = estimate_source(HYPOCENTER._replace(association_error_km=4.0), None, POSITIONS, observations)
+    source = estimate_source(replace(HYPOCENTER, association_error_km=4.0), None, POSITIONS, observations)
     assert source.horizontal_uncertainty_km == pytest.approx(4.0, abs=0.01)

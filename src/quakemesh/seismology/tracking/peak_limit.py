@@ -18,6 +18,9 @@ from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.site_records import find_end_times, is_decayed
 from quakemesh.seismology.types import BoolArray, FloatArray
 
+PEAK_LIMIT_AGE_S_MIN = 1.5
+"""A track that was last updated sooner after its onset has no records that are long enough for a limit."""
+
 # Over twice the scatter between sites. An onset is, moreover, weaker than the peaks that it is compared with.
 _PEAK_RATIO_MAX = 5.0
 # That of the P wave, which is the lowest in the attenuation relations.
@@ -46,12 +49,17 @@ class PeakLimit:
         indexes = candidate.site_arrivals[candidate.sites].argsort()[:count]
         self._first_site_times = np.full_like(candidate.site_arrivals, np.inf)
         self._first_site_times[candidate.sites[indexes]] = candidate.times[indexes]
+        self._cached_key = (-1, 0)
+        self._cached_result = np.zeros(0, dtype=np.bool_)
 
     def find_excessive_picks(self) -> BoolArray:
-        """Return the rows of the pick buffer whose onset is too strong for this source.
+        """Return the rows of the pick buffer whose onset is too strong for this source."""
+        if (key := (self._picks.revision, len(self._picks.times))) != self._cached_key:
+            self._cached_key, self._cached_result = key, self._compare_picks()
+        return self._cached_result
 
-        A record that ends during shaking, as that of a failed node does, says nothing about later shaking.
-        """
+    def _compare_picks(self) -> BoolArray:
+        """A record that ends during shaking, as that of a failed node does, limits no later shaking."""
         picks = self._picks
         rows = np.flatnonzero(picks.times == self._first_site_times[picks.sites])
         if len(rows) < QUORUM_SITE_COUNT or not picks.has_amplitude_updates:

@@ -29,9 +29,9 @@ _PRIOR_CORNER_MAGNITUDE = 4.5
 _PRIOR_HALVING_DURATION_S = 5.0
 _LOG_PRIORS = -np.log(10) * _PRIOR_B_VALUE * np.maximum(MAGNITUDES, _PRIOR_CORNER_MAGNITUDE)
 
-VP_VS_RATIOS = (1.6, 1.73, 1.88)
+_VP_VS_RATIOS = (1.6, 1.73, 1.88)
 MISFIT_FLOOR_S = 0.05
-MISFIT_RATIO_MAX = 0.7
+_MISFIT_RATIO_MAX = 0.7
 """The moveout shows the phase if the line of one has less than this share of the other's misfit."""
 
 _REPEAT_MISFIT_S_MAX = 0.16
@@ -47,7 +47,7 @@ _FALSE_S_LIKELIHOOD = 0.01
 # Slow upper layers curve the front like a shallower source in the uniform crust of the model.
 _DEPTH_MODEL_SIGMA_SHARE = 0.35
 
-_CENTRAL_QUANTILES = (0.25, 0.75)
+_CENTRAL_QUANTILES = np.array([0.25, 0.75])
 
 _DISTANCE_CLASS_COUNT_MAX = 8
 _DISTANCE_CLASS_LOG_WIDTH_MIN = 0.25
@@ -85,15 +85,15 @@ def repeats_moveout(p_times: FloatArray, later_times: FloatArray) -> bool:
     They are then the P wave of another quake at the same hypocenter. Site delays cancel in that comparison.
     """
     _, (p_misfit_s, *s_misfits_s) = fit_phase_lines(p_times - p_times.min(), later_times)
-    return bool(p_misfit_s < min(_REPEAT_MISFIT_S_MAX, MISFIT_RATIO_MAX * min(s_misfits_s)))
+    return bool(p_misfit_s < min(_REPEAT_MISFIT_S_MAX, _MISFIT_RATIO_MAX * min(s_misfits_s)))
 
 
 def fit_phase_lines(p_times: FloatArray, times: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Fit `times` as a line of `p_times`, with the slope of P and then with each of `VP_VS_RATIOS`.
+    """Fit `times` as a line of `p_times`, with the slope of P and then with each of `_VP_VS_RATIOS`.
 
     Return the intercepts, and the mean absolute residuals plus `MISFIT_FLOOR_S`.
     """
-    delays_s = times - np.outer([1.0, *VP_VS_RATIOS], p_times)
+    delays_s = times - np.outer([1.0, *_VP_VS_RATIOS], p_times)
     intercepts_s = compute_median(delays_s)
     return intercepts_s, np.abs(delays_s - intercepts_s[:, None]).mean(axis=1) + MISFIT_FLOOR_S
 
@@ -153,9 +153,7 @@ def _select_hypocenter(hypocenters: Hypocenters, weights: FloatArray) -> FloatAr
     The mean would follow the long tail of distant sources, even for a quake under the network.
     """
     wave = hypocenters.wave
-    lower_km, upper_km = np.quantile(
-        hypocenters.positions, _CENTRAL_QUANTILES, axis=1, weights=weights, method="inverted_cdf"
-    )
+    lower_km, upper_km = hypocenters.find_quantiles(weights, _CENTRAL_QUANTILES)
     position: FloatArray = np.clip([wave.east_km, wave.north_km, wave.depth_km], lower_km, upper_km)
     return position
 
