@@ -66,9 +66,6 @@ def test_two_simultaneous_quakes_on_opposite_sides_of_a_city_keep_their_ids_and_
     assert (extra_event_count, are_located) == (0, True)
 
 
-@pytest.mark.xfail(
-    reason="two quakes share an ID until many sites have located them", raises=AssertionError, strict=True
-)
 def test_second_of_two_simultaneous_quakes_in_a_city_gets_its_own_id_in_time(simultaneous_outcome):
     assert simultaneous_outcome[0] < 1.5
 

@@ -42,16 +42,23 @@ def is_same_quake(a: Solution, b: Solution) -> bool:
     interval_s_max = _SAME_NOISE_INTERVAL_S_MAX if a.is_refuted or b.is_refuted else ONSET_INTERVAL_S_MAX
     if interval_s > interval_s_max or are_marked_separate(a, b):
         return False
-    # If either solution is right, the other's onset is none of its phases.
-    if (_is_reliable(a) or _is_reliable(b)) and _precedes_p_wave(a, b) and _precedes_p_wave(b, a):
+    if are_proven_separate(a, b):
         return False
     s_travel_s = _compute_onset_distance_km(a, b) / _SLOWEST_S_VELOCITY_KM_S
     return interval_s <= compute_s_delay_s_max(first) + s_travel_s + _ONSET_TOLERANCE_S
 
 
 def are_proven_separate(a: Solution, b: Solution) -> bool:
-    """Return whether many sites have located each, and each began before the P wave of the other arrived."""
-    return _is_reliable(a) and _is_reliable(b) and _precedes_p_wave(a, b) and _precedes_p_wave(b, a)
+    """Return whether the two solutions are contradictory, and many sites have located one of them."""
+    return (_is_reliable(a) or _is_reliable(b)) and are_contradictory(a, b)
+
+
+def are_contradictory(a: Solution, b: Solution, sigma_count: float = _PATH_SIGMA_COUNT) -> bool:
+    """Return whether each began before the P wave of the other arrived.
+
+    If either hypocenter is within `sigma_count` uncertainties, the onset of the other is none of its phases.
+    """
+    return _precedes_p_wave(a, b, sigma_count) and _precedes_p_wave(b, a, sigma_count)
 
 
 def mark_proven_separation(solution: Solution, others: Iterable[Solution]) -> Solution:

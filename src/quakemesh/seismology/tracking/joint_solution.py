@@ -11,7 +11,7 @@ from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import search_wave, select_evenly, thin_data
 from quakemesh.seismology.geometry import LocalProjection
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
-from quakemesh.seismology.tracking.events import can_cause_onset
+from quakemesh.seismology.tracking.events import are_contradictory, can_cause_onset
 from quakemesh.seismology.tracking.location import find_explained_picks, sample_hypocenters
 from quakemesh.seismology.tracking.solutions import build_p_wave, build_solution, get_onset
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_source
@@ -45,6 +45,10 @@ def select_best_solution(detections: Sequence[Detection]) -> Solution:
 
 def refine_solution(stations: StationTable, previous: Solution, detections: Sequence[Detection]) -> Solution:
     """Return the estimate from the latest sampled detection of each district that has seen the quake."""
+    # Two simultaneous quakes share an ID at first, and one fit to both would put a deep source between them.
+    detections = [
+        item for item in detections if not are_contradictory(previous, item.solution, sigma_count=1.0)
+    ]
     if not detections:
         return previous
     onset, solution = get_onset(previous), _combine_detections(stations, previous, detections)
