@@ -6,6 +6,7 @@
 | `recorded` | Real records | Some of the real stations, with their real arrival times |
 | `inside` | A simulated rupture of M4 to M7.5 | Under the network, 3 to 20 km deep |
 | `impulsive` | The same, with the sharp onset of real records | The same |
+| `long` | As `inside`, from M6.5 | The same |
 | `deep` | As `inside`, from M5 | Under the network, 20 to 60 km deep |
 | `outside` | The same, from M5 | 5 to 150 km outside, 3 to 60 km deep |
 | `pair` | Two ruptures of up to M6.5 | The second is 3 s later, 15 km away and at least as large |
@@ -37,7 +38,7 @@ from quakemesh.simulation.accelerograms.traces import S_MINUS_P_S_PER_KM
 from quakemesh.simulation.city import CLOCK_JITTER_S, SENSOR_GRADE_SHARES, generate_city_in_area
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME
 
-FAMILIES = ("real", "recorded", "inside", "impulsive", "deep", "outside", "pair", "sequence")
+FAMILIES = ("real", "recorded", "inside", "impulsive", "deep", "outside", "pair", "sequence", "long")
 NODE_COUNT_MAX = 38_000
 MAGNITUDES = np.linspace(4.0, 7.5, 36).round(1).tolist()
 
@@ -123,6 +124,8 @@ def _draw_ruptures(rng, family, ruptures, city):
     match family:
         case "inside" | "impulsive":
             return [draw_source(4.0, 7.5, position_km, rng.uniform(3.0, 20.0))]
+        case "long":
+            return [draw_source(6.5, 7.5, position_km, rng.uniform(3.0, 20.0))]
         case "deep":
             return [draw_source(5.0, 7.5, position_km, rng.uniform(20.0, 60.0))]
         case "outside":

@@ -10,7 +10,7 @@ from benchmarks.detection.common import FIRST_SEED, build_city, map_seeds
 from quakemesh.replay.engine import ReceivedPick, replay_picks
 from quakemesh.seismology.ground_motion import P_VERTICAL_SOIL, S_HORIZONTAL_SOIL, compute_peak_acceleration
 from quakemesh.seismology.types import Observation, StationTable
-from quakemesh.simulation.accelerograms.cases import draw_direction
+from quakemesh.simulation.accelerograms.cases import QuakeCase, TrueQuake, build_quake, draw_direction
 from quakemesh.simulation.accelerograms.crust import draw_layered_crust
 from quakemesh.simulation.accelerograms.picking import sort_picks
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME
@@ -18,7 +18,7 @@ from quakemesh.simulation.pick_generator.cases import EVENT_TIME
 _TAIL_S = 6.0
 
 
-def generate_picks(city, seed):
+def generate_distant_case(city, seed):
     """The share of picking nodes, their errors and the share of the peak that a pick reports all vary."""
     rng, node_count = np.random.default_rng([seed, *b"distant"]), len(city.stations)
     position_km, depth_km = city.side_km * rng.uniform(-0.5, 0.5, 2), rng.uniform(25.0, 60.0)
@@ -44,12 +44,14 @@ def generate_picks(city, seed):
             time = EVENT_TIME + travel_s.item(node)
             item = Observation(node, round(time + city.clock_offset_s.item(node), 3), peaks.item(node), 0.8)
             picks.append(ReceivedPick(time + rng.uniform(0.08, 0.2), len(picks), item))
-    return sort_picks(picks)
+    quake = build_quake(city, position_km, depth_km, magnitude)
+    truth = TrueQuake("distant", quake, EVENT_TIME + p_travel_s, EVENT_TIME + s_travel_s, None, [])
+    return QuakeCase(StationTable.from_stations(city.stations), city, sort_picks(picks), [truth])
 
 
 def count_event_ids(node_count, layout, seed):
-    city = build_city(node_count, layout, seed)
-    alerts = replay_picks(StationTable.from_stations(city.stations), generate_picks(city, seed))
+    case = generate_distant_case(build_city(node_count, layout, seed), seed)
+    alerts = replay_picks(case.stations, case.picks)
     return len({alert.event_id for alert in alerts})
 
 

@@ -1,6 +1,6 @@
 """Whether each quake gets exactly one warning in time: picker, detector, event planner and delivery filter.
 
-The families are those of `cases`, `swarms`, `foreshocks`, `damage` and `faulty_sensors`.
+The families are those of `cases`, `swarms`, `foreshocks`, `damage`, `later_waves` and `faulty_sensors`.
 A quake is due if a quorum picked its P wave within 1 s.
 """
 
@@ -14,6 +14,7 @@ from benchmarks.quakes.cases import draw_network, find_qualifying_time, generate
 from benchmarks.quakes.damage import DAMAGE_FAMILIES, DamagedCase, generate_damage_case
 from benchmarks.quakes.faulty_sensors import SENSOR_FAMILIES, generate_sensor_case
 from benchmarks.quakes.foreshocks import FORESHOCK_FAMILIES, generate_foreshock_case
+from benchmarks.quakes.later_waves import LATER_WAVE_FAMILIES, generate_later_wave_case
 from benchmarks.quakes.swarms import SWARM_FAMILIES, generate_swarm_case
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.replay.engine import Replay
@@ -37,7 +38,10 @@ def generate_case(family, node_counts, seed):
         return generate_foreshock_case(family, seed, city)
     if family in DAMAGE_FAMILIES:
         return generate_damage_case(family, seed, city)
-    return generate_quake_case(family, "test" if seed >= FIRST_SEED else "train", seed, city)
+    split = "test" if seed >= FIRST_SEED else "train"
+    if family in LATER_WAVE_FAMILIES:
+        return generate_later_wave_case(family, split, seed, city)
+    return generate_quake_case(family, split, seed, city)
 
 
 def replay_case(case):

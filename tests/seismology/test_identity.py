@@ -237,7 +237,7 @@ def test_tiny_quake_is_not_reported_for_the_prior_in_its_first_estimate():
         assert count_event_ids(stations, signals) == 0
 
 
-def observe_polarized_wave(stations, delay_s, peak, hint, source_km=(2.0, -3.0, 8.0)):
+def observe_polarized_wave(stations, delay_s, peak, hint, source_km=(2.0, -3.0, 8.0), velocity_km_s=6.0):
     return [
         Observation(
             item.node_index,
@@ -250,7 +250,7 @@ def observe_polarized_wave(stations, delay_s, peak, hint, source_km=(2.0, -3.0, 
             0.0,
             hint,
         )
-        for item in observe_wave(stations, source_km)
+        for item in observe_wave(stations, source_km, velocity_km_s)
         for duration_s, share, recent_share in [(0.0, 0.2, 0), (0.25, 0.6, 0.6), (0.5, 1, 1), (3.0, 1, 0.15)]
     ]
 
@@ -265,9 +265,11 @@ def test_horizontal_p_wave_of_a_shallow_quake_is_detected_after_an_earlier_quake
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])
-@pytest.mark.parametrize(("peak", "expected_count"), [(0.1, 0), (3.0, 1)], ids=["S wave", "main shock"])
+@pytest.mark.parametrize(
+    ("peak", "velocity_km_s", "expected_count"), [(0.1, 3.5, 0), (3.0, 6.0, 1)], ids=["S wave", "main shock"]
+)
 def test_strong_wave_is_not_absorbed_by_a_weak_quake_whose_alert_is_expiring(
-    peak, expected_count, has_restarted
+    peak, velocity_km_s, expected_count, has_restarted
 ):
     stations = build_stations([(east_km, 0.1 * (east_km % 2)) for east_km in range(-4, 4)])
     detector, source_km = Detector(stations, np.arange(8)), (60.0, 0.0, 8.0)
@@ -277,10 +279,10 @@ def test_strong_wave_is_not_absorbed_by_a_weak_quake_whose_alert_is_expiring(
     if has_restarted:
         detector = Detector(stations, np.arange(8))
     detector.set_known_events([replace(first.solution, horizontal_uncertainty_km=100.0)])
-    detections = stream_observations(
-        detector, observe_polarized_wave(stations, 29.0, peak, PhaseHint.S, source_km)
-    )
-    assert len(detections) == expected_count
+    # At either velocity, the wave reaches the network 29 s after the first one.
+    delay_s = 29.0 + 57.0 / 6.0 - 57.0 / velocity_km_s
+    observations = observe_polarized_wave(stations, delay_s, peak, PhaseHint.S, source_km, velocity_km_s)
+    assert len(stream_observations(detector, observations)) == expected_count
 
 
 def test_rupture_that_has_shaken_for_long_can_outlast_its_estimate():
@@ -307,14 +309,7 @@ def test_long_rupture_under_a_city_gets_one_id():
     assert run_seed("inside", (5000, 6000), 87)[1] == [(0, "due")]
 
 
-RESEMBLES_RUPTURE = pytest.mark.xfail(
-    reason="a quake 4 s after a nearby one resembles a part of that rupture",
-    strict=True,
-    raises=AssertionError,
-)
-
-
-@pytest.mark.parametrize("seed", [2, 14, 34, pytest.param(4, marks=RESEMBLES_RUPTURE)])
+@pytest.mark.parametrize("seed", [2, 4, 14, 34])
 def test_quake_that_begins_before_the_previous_shaking_has_decayed_gets_its_own_id(seed):
     assert {name for _, name in run_seed("swarm", (10, 150), seed)[1]} == {"due"}
 

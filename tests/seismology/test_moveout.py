@@ -21,12 +21,10 @@ S_RESEMBLES_P = mark_open_fault("in a picks file, a small network can fit a late
 @pytest.mark.parametrize(
     ("family", "seed", "pick_format"),
     [
-        pytest.param(
-            "real", 8_100_036, "live", marks=mark_open_fault("the onset of a real S wave can be vertical")
-        ),
+        ("real", 8_100_036, "live"),
         ("outside", 8_100_005, "hinted"),
         pytest.param("outside", 8_100_037, "minimal", marks=S_RESEMBLES_P),
-        pytest.param("real", 8_100_039, "minimal", marks=S_RESEMBLES_P),
+        ("real", 8_100_039, "minimal"),
     ],
 )
 def test_s_wave_without_a_horizontal_onset_gets_no_second_id(family, seed, pick_format):

@@ -1,5 +1,6 @@
 """The shaking that the sites of one quake have reported since its wave arrived."""
 
+import statistics
 from collections.abc import Iterable, Sequence
 from itertools import chain, compress
 from operator import attrgetter
@@ -43,6 +44,8 @@ def find_end_times(picks: PickBuffer, rows: IndexArray, other_arrivals: Iterable
 
 def _select_strongest_part(parts: Sequence[Observation], end_time: float) -> Observation:
     """Return the first of `parts`, with the amplitudes of the strongest that ends by `end_time`."""
+    if len(parts) == 1:
+        return parts[0]
     first, *others = parts
     unmixed = (
         item for item in others if item.arrival_time + item.duration_s < end_time + _OTHER_QUAKE_MARGIN_S
@@ -133,6 +136,17 @@ class SiteRecords:
         count = sum(map(is_decayed, records))
         return 2 * count > len(records)
 
+    @property
+    def recent_share(self) -> float:
+        """The median of the recent amplitude over the peak at those sites, or 1 without amplitude updates."""
+        records = self.current_records[: len(self.current_records) // 3 + 1]
+        shares = [
+            item.recent_amplitude / item.peak_amplitude
+            for item in records
+            if 0 < item.recent_amplitude < item.peak_amplitude * 1.01
+        ]
+        return statistics.median(shares) if shares else 1.0
+
     def find_s_picks(self, picks: PickBuffer) -> FloatArray:
         """Return the rows P time and S time. S is presumed to be the last trigger before a record's peak.
 
@@ -140,14 +154,15 @@ class SiteRecords:
         triggers have the moveout of P.
         """
         indexes = {site: index for index, site in enumerate(self.sites.tolist())}
-        rows = np.flatnonzero(np.isin(picks.sites, self.sites, kind="table"))
+        rows = np.flatnonzero(
+            np.isin(picks.sites, self.sites, kind="table") & (picks.phase_hints != PhaseHint.P)
+        )
         rows = rows[picks.times[rows].argsort()]
         pairs: dict[int, tuple[float, float]] = {}
         for site, item in zip(picks.sites[rows].tolist(), picks.get_first_observations(rows), strict=True):
             record = self.records[indexes[site]]
             if (
                 record.arrival_time < item.arrival_time < self._end_times[indexes[site]]
-                and item.phase_hint is not PhaseHint.P
                 and item.peak_amplitude > _S_PEAK_SHARE_MIN * record.peak_amplitude
                 and (picks.has_amplitude_updates or site not in pairs)
             ):

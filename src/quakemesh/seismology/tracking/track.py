@@ -26,7 +26,7 @@ from quakemesh.seismology.picking.amplitude import UPDATE_DURATIONS_S
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.claims import build_phase_windows
 from quakemesh.seismology.tracking.location import sample_hypocenters
-from quakemesh.seismology.tracking.peak_limit import PeakLimit
+from quakemesh.seismology.tracking.peak_limit import PEAK_LIMIT_AGE_S_MIN, PeakLimit
 from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX, SiteRecords, SWaveRecords
 from quakemesh.seismology.tracking.solutions import Onset, build_solution, get_onset
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_origin, estimate_source
@@ -47,25 +47,26 @@ _SUSTAINED_UPDATE_INTERVAL_S_MAX = 0.5
 _UPDATE_INTERVAL_AGE_SHARE = 0.35
 _ONSET_PICK_COUNT = 4
 _ONSET_DECIMAL_COUNT = 2
-_WEAK_ONSET_SHARE = 0.2
 _FIT_MARGIN_S = 1.5
 _FIT_PICK_COUNT_MAX = 320
 _GLOBAL_SEARCH_PICK_COUNT_MAX = 60
 _REFIT_GROWTH_RATIO = 1.18
+# From this many picks on, more hardly move the hypocenter, and each fit delays the shaking reports.
+_DENSE_PICK_COUNT = 100
+_DENSE_REFIT_GROWTH_RATIO = 3.0
+_DENSE_REFIT_INTERVAL_S = 1.5
 # Only some picks arrive with a signature, so a new detection offers many to select its evidence from.
 _EVIDENCE_SITE_COUNT_MAX = 384
 _EVIDENCE_DURATION_S = 1.0
 _EXPLAINED_RESIDUAL_S_MAX = 0.6
-_DIFFUSE_SIGMA_S = 0.33
 _RELOCATION_ROW_RATIO = 1.5
 _RELOCATION_EVIDENCE_RATIO = 1.25
 # An onset can be this early, if noise just ahead of the wave was taken for its first picks.
-ONSET_LEAD_S_MAX = 2.5
+_ONSET_LEAD_S_MAX = 2.5
 _SLOWEST_P_VELOCITY_KM_S = 5.0
 _PICK_DELAY_S = 0.2
 _DECISION_S_MAX = 0.75
 _BACKLOG_TRANSFER_S = 1.0
-_UPDATE_DELAY_S_MAX = 1.5
 # A smaller difference between receipt and arrival is the usual variation of that delay.
 _CLOCK_ERROR_S_MIN = 0.8
 # Up to a sixth of the picks of an S wave are vertical.
@@ -86,9 +87,14 @@ def _find_onset(sites: SiteMap, candidate: Candidate) -> Onset:
     return Onset(float(arrivals[nearest].mean()), *np.round(position, _ONSET_DECIMAL_COUNT).tolist())
 
 
-def _find_phase_hint(picks: PickBuffer, candidate: Candidate, site_is_upright: BoolArray) -> PhaseHint:
-    """Count all picks along the wave, since a quake has claimed the horizontal ones of its S wave."""
-    is_near = np.abs(picks.times - candidate.site_arrivals[picks.sites]) < 2 * candidate.wave.sigma_s
+def _find_near_picks(picks: PickBuffer, candidate: Candidate) -> BoolArray:
+    """Return all picks along the wave, since a quake has claimed the horizontal ones of its S wave."""
+    return np.abs(picks.times - candidate.site_arrivals[picks.sites]) < 2 * candidate.wave.sigma_s
+
+
+def _find_phase_hint(
+    picks: PickBuffer, candidate: Candidate, is_near: BoolArray, site_is_upright: BoolArray
+) -> PhaseHint:
     unknown_count, p_count, s_count = np.bincount(picks.phase_hints[is_near], minlength=len(PhaseHint))
     if unknown_count >= p_count + s_count:
         return PhaseHint.S if candidate.wave.is_s_wave else PhaseHint.UNKNOWN
@@ -113,6 +119,7 @@ class ShakingState(NamedTuple):
     """The time from the onset to the latest amplitude update."""
     has_recorded_s_wave: bool = False
     site_peaks: FloatArray | None = None
+    recent_share: float = 1.0
 
 
 class Track:
@@ -156,7 +163,7 @@ class Track:
         self.solution = self._build_solution()
         self._fitted_row_count = self._updated_row_count = self._searched_row_count = len(candidate.rows)
         self._history = [self._build_state(now)]
-        self.start_time = self.updated_time = self.last_wave_time = now
+        self.start_time = self.updated_time = self.last_wave_time = self._fitted_time = now
         self._updated_revision = picks.revision
 
     @property
@@ -172,11 +179,6 @@ class Track:
     @property
     def is_reported(self) -> bool:
         return self.reported_time < math.inf
-
-    @property
-    def is_diffuse(self) -> bool:
-        """Whether the picks scatter so widely that they may be coda, or parts of different waves."""
-        return self.wave.sigma_s > _DIFFUSE_SIGMA_S
 
     @property
     def next_update_time(self) -> float:
@@ -223,27 +225,6 @@ class Track:
             return self._history[0]
         return self._history[max(bisect(self._history, time, key=attrgetter("time")) - 1, 0)]
 
-    def is_sustained_until(self, later: "Track") -> bool:
-        """Return whether amplitude updates have shown that the shaking lasted until the onset of `later`.
-
-        While a node shakes, each update at most doubles its record. A failover or a partition can lose them.
-        """
-        state = self.get_state_before(later.onset.time)
-        elapsed_s = later.onset.time + min(later.clock_error_s, 0.0) - self.onset.time
-        due_s = 2 * state.updated_duration_s * (1 + _UPDATE_INTERVAL_AGE_SHARE) + _UPDATE_DELAY_S_MAX
-        return state.is_sustained and elapsed_s < due_s and not self.has_decayed_at_sites(later)
-
-    def has_decayed_at_sites(self, later: "Track") -> bool:
-        """Return whether most onsets of `later` are far weaker than the earlier shaking of their sites.
-
-        That shaking must then have decayed. Unlike a record, this needs no update from any other node.
-        """
-        state, rows = self.get_state_before(later.onset.time), later.find_rows()
-        if state.site_peaks is None or state.time > later.onset.time:
-            return False
-        peaks, earlier_peaks = self._picks.onset_peaks[rows], state.site_peaks[self._picks.sites[rows]]
-        return 2 * int(((peaks > 0) & (peaks < _WEAK_ONSET_SHARE * earlier_peaks)).sum()) > len(rows)
-
     def count_live_sites(self) -> int:
         """Return how many of the sites that have picked this wave can still pick another."""
         return int(np.count_nonzero(self.site_has_pick & self._sites.is_live))
@@ -286,7 +267,8 @@ class Track:
         is_near = np.abs(picks.times - self.site_arrivals[picks.sites]) < _FIT_MARGIN_S
         rows = picks.drop_repeats(np.flatnonzero(is_near & is_usable & ~self._find_s_picks()))
         fewer, more = sorted((len(rows), self._fitted_row_count))
-        needs_fit = more > _REFIT_GROWTH_RATIO * fewer
+        has_recent_fit = fewer >= _DENSE_PICK_COUNT and now - self._fitted_time < _DENSE_REFIT_INTERVAL_S
+        needs_fit = more > (_DENSE_REFIT_GROWTH_RATIO if has_recent_fit else _REFIT_GROWTH_RATIO) * fewer
         has_changed = (
             picks.has_amplitude_updates or self._origin is None or len(rows) > self._updated_row_count
         )
@@ -297,7 +279,7 @@ class Track:
         self._updated_row_count, self._other_quake_count = len(rows), len(other_quakes)
         window = build_window(sites, picks, rows, picks.noise_rates_hz[rows], now, end_time)
         if needs_fit:
-            self._fitted_row_count = len(rows)
+            self._fitted_row_count, self._fitted_time = len(rows), now
             sample = thin_data(window.data, _FIT_PICK_COUNT_MAX)
             fits = [fit_wave(sample, self.wave)]
             if len(rows) <= _GLOBAL_SEARCH_PICK_COUNT_MAX:
@@ -322,12 +304,12 @@ class Track:
 
     def release_picks(self) -> None:
         """Give up the picks whose updates have shown that this source cannot have caused them."""
-        picks = self._picks
-        picks.release_rows(np.flatnonzero(self.find_excessive_picks() & (picks.claims == self._number)))
+        if (is_excessive := self.find_excessive_picks()).any():
+            self._picks.release_rows(np.flatnonzero(is_excessive & (self._picks.claims == self._number)))
 
     def find_excessive_picks(self) -> BoolArray:
         """Return the rows that are too strong for this quake. A later phase has no such limit of its own."""
-        if self.is_reported:
+        if self.is_reported and self.updated_time - self.onset.time > PEAK_LIMIT_AGE_S_MIN:
             return self._peak_limit.find_excessive_picks()
         return np.zeros(len(self._picks.times), dtype=np.bool_)
 
@@ -347,7 +329,7 @@ class Track:
         picks, sites = self._picks, self._sites
         onset_km = np.array(sites.projection.to_km(self.onset.latitude, self.onset.longitude))
         distances_km = np.hypot(*(sites.positions[:2] - onset_km[:, None]))
-        limits_s = ONSET_LEAD_S_MAX + distances_km / min(self.wave.velocity_km_s, _SLOWEST_P_VELOCITY_KM_S)
+        limits_s = _ONSET_LEAD_S_MAX + distances_km / min(self.wave.velocity_km_s, _SLOWEST_P_VELOCITY_KM_S)
         is_usable: BoolArray = np.abs(picks.times - self.onset.time) < limits_s[picks.sites]
         is_usable &= (picks.claims == UNCLAIMED) | (picks.claims == self._number) | self.is_reported
         for other in other_quakes:
@@ -413,7 +395,9 @@ class Track:
         """Take the picks of `candidate`, and the records of up to `count_max` of its sites."""
         if not self.is_reported:
             self.onset = _find_onset(self._sites, candidate)
-            hint = _find_phase_hint(self._picks, candidate, self._site_is_upright)
+            self.horizon_time, is_near = candidate.horizon_time, _find_near_picks(self._picks, candidate)
+            self.hint_counts = np.bincount(self._picks.phase_hints[is_near], minlength=len(PhaseHint))
+            hint = _find_phase_hint(self._picks, candidate, is_near, self._site_is_upright)
             # A few vertical picks do not release a horizontal wave from the quake that has absorbed it.
             if (self.phase_hint, hint) != (
                 PhaseHint.S,
@@ -428,6 +412,7 @@ class Track:
         self._windows = build_phase_windows(self.wave, self._sites.positions, self.site_times, self._picks)
         shaking = SiteRecords(self._picks, select_evenly(candidate.rows, count_max), other_arrivals)
         self._observations, self._last_update_time = shaking.observations, shaking.last_update_time
+        self._recent_share = shaking.recent_share
         peaks = [item.peak_amplitude for item in shaking.strongest_records]
         self._site_peaks[shaking.sites] = np.maximum(self._site_peaks[shaking.sites], peaks)
         self._s_wave_records.add_records(shaking.current_records)
@@ -466,6 +451,7 @@ class Track:
             updated_s,
             self._s_wave_records.has_s_wave,
             self._site_peaks.copy(),
+            self._recent_share,
         )
 
     def _build_solution(self) -> Solution:

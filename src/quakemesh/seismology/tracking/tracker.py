@@ -10,6 +10,7 @@ from quakemesh.seismology.association.candidate import Candidate
 from quakemesh.seismology.association.noise_rates import Coda
 from quakemesh.seismology.association.pick_buffer import RETENTION_S, PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
+from quakemesh.seismology.classification.model import load_model
 from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.settings import DetectorSettings
@@ -22,13 +23,8 @@ from quakemesh.seismology.tracking.events import (
     select_p_wave_events,
 )
 from quakemesh.seismology.tracking.refutation import Refutation
-from quakemesh.seismology.tracking.separation import (
-    KnownQuake,
-    explains_track,
-    is_horizontal_shaking,
-    is_phase_or_coda,
-    needs_own_warning,
-)
+from quakemesh.seismology.tracking.separation import WEIGHTS_PATH, is_explained, is_inseparable
+from quakemesh.seismology.tracking.separation_features import KnownQuake
 from quakemesh.seismology.tracking.solutions import build_p_wave, get_onset, mark_separation
 from quakemesh.seismology.tracking.track import Track
 from quakemesh.seismology.types import PICK_AGE_S_MAX, BoolArray, Detection, FloatArray, PhaseHint, Solution
@@ -47,6 +43,7 @@ class Tracker:
         self._sites = sites
         self._picks = picks
         self.settings = settings
+        self._model = load_model(WEIGHTS_PATH)
         self._tracks: list[Track] = []
         self._refutations: dict[Track, Refutation] = {}
         self._track_count = 0
@@ -204,17 +201,21 @@ class Tracker:
         rows = windows.find_unclaimed_rows(picks, includes_p=True)
         picks.claim_rows(rows[picks.times[rows] + picks.delays_s[rows] < now - _SEARCH_S], _UNTRACKED_CLAIM)
 
-    def _absorbs_track(self, quake: KnownQuake, track: Track) -> bool:
-        if needs_own_warning(quake, track):
-            return False
-        if is_horizontal_shaking(quake, track):
+    def _is_explained(self, track: Track, quakes: Sequence[KnownQuake]) -> bool:
+        """A cancelled event warns nobody, so it absorbs no later P wave, even as a part of its rupture."""
+        if any(is_inseparable(quake.solution, track.solution) for quake in quakes):
             return True
-        is_cancelled = any(
-            event in self.cancelled_events
-            for event in select_p_wave_events(self.known_events, quake.solution)
-        )
-        return (is_phase_or_coda if is_cancelled else explains_track)(
-            quake, track, self._sites.live_site_count
+        if track.phase_hint is PhaseHint.P:
+            quakes = [
+                quake
+                for quake in quakes
+                if is_same_p_wave(quake.solution, track.solution) or not self._is_cancelled(quake.solution)
+            ]
+        return is_explained(self._model, self._sites, self._picks, track, quakes)
+
+    def _is_cancelled(self, solution: Solution) -> bool:
+        return any(
+            event in self.cancelled_events for event in select_p_wave_events(self.known_events, solution)
         )
 
     def _review_identity(self, track: Track, now: float) -> None:
@@ -231,7 +232,7 @@ class Tracker:
             for event in events
             if not can_share_p_wave(event, track.solution) or (quakes and same_event is None)
         ]
-        if any(self._absorbs_track(quake, track) for quake in quakes):
+        if quakes and self._is_explained(track, quakes):
             return
         if quakes and same_event:
             # A mark is only an interval, so one of its own could separate the wave from this event too.

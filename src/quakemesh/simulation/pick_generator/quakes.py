@@ -56,7 +56,7 @@ def generate_quake_picks(
     node_count = len(city.stations)
     east_km, north_km = city.projection.to_km(quake.latitude, quake.longitude)
     distances_km = np.hypot(city.east_km - east_km, city.north_km - north_km)
-    travel_s = _compute_travel_times(crust, distances_km, quake.depth_km + city.elevation_m / 1000)
+    travel_s = compute_travel_times(crust, distances_km, quake.depth_km + city.elevation_m / 1000)
     travel_s = np.maximum(travel_s + city.site_delay_s, 0)
     p_times, s_times = quake.origin_time + travel_s, quake.origin_time + crust.vp_vs_ratio * travel_s
 
@@ -91,7 +91,7 @@ def generate_quake_picks(
     return QuakePicks(quake, float(p_times.min()), p_picks, merge_batches(later_picks))
 
 
-def _compute_travel_times(crust: Crust, distances_km: FloatArray, depths_km: FloatArray) -> FloatArray:
+def compute_travel_times(crust: Crust, distances_km: FloatArray, depths_km: FloatArray) -> FloatArray:
     """In a linear gradient, rays are circular arcs."""
     surface, gradient, _ = crust
     squares_km2 = distances_km**2 + depths_km**2

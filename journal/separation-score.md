@@ -1,0 +1,1 @@
+# One fitted score instead of eleven rules of separation

@@ -1,0 +1,62 @@
+"""Later waves whose polarization, delay or amplitude alone suggests the wrong source."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.detection.waveform_picks import pick_blocks, sort_picks
+from benchmarks.quakes import identity, pairs
+from benchmarks.quakes.swarms import build_waveform_case
+from quakemesh.replay.engine import ReceivedPick, replay_picks
+from quakemesh.seismology.types import Observation
+from quakemesh.simulation.accelerograms.cases import build_quake
+from quakemesh.simulation.city import generate_city_in_area
+from tests.seismology.networks import ORIGIN_TIME, draw_stations
+from tests.seismology.test_identity import add_quake, build_signals
+
+
+def test_three_quakes_6_s_apart_in_a_picks_file_get_three_ids():
+    stations = draw_stations(16, side_km=12)
+    signals = build_signals(stations, (3.0, 1.0, 8.0), 0.25, 0, 30)
+    add_quake(signals, stations, (-3.0, 2.0, 7.0), 0.25, 1, 6.0)
+    add_quake(signals, stations, (0.0, -4.0, 9.0), 0.25, 2, 12.0)
+    picks = sort_picks(
+        ReceivedPick(time, sequence, Observation(node, item.arrival_time, item.peak_amplitude, item.quality))
+        for node, signal in enumerate(signals)
+        for time, sequence, item in pick_blocks(node, signal.build_blocks(5, ORIGIN_TIME - 5))
+        if not item.duration_s
+    )
+    assert len({alert.event_id for alert in replay_picks(stations, picks)}) == 3
+
+
+def test_main_shock_outside_a_network_of_sideways_sensors_gets_its_own_id():
+    def rotate_block(node_index, block):
+        return replace(block, east=block.vertical, vertical=block.east) if node_index else block
+
+    city = generate_city_in_area(10, 50.0, 0)
+    quakes = [build_quake(city, np.array([35.0, 0.0]), 8.0, *item) for item in ((4.6, 0.0), (5.2, 20.0))]
+    case = build_waveform_case("sideways", 0, city, quakes, rotate_block)
+    assert (1, "missed") not in identity.list_faults(case, replay_picks(case.stations, case.picks))
+
+
+def test_s_wave_of_a_real_record_gets_no_second_id():
+    assert (0, "doubled") not in identity.run_seed("real", (8, 80), 7_700_047)[1]
+
+
+def test_rupture_with_a_weak_start_under_a_city_gets_one_id():
+    assert identity.run_seed("inside", (300, 3000), 7_800_011)[1] == [(0, "due")]
+
+
+def test_second_of_two_crossing_quakes_in_a_city_gets_its_own_id_in_time():
+    assert pairs.run_seed(6000, "citywide", 3.0, 15.0, True, 1_300_021)[0] <= 1.5
+
+
+def test_small_quake_that_shares_the_id_of_its_foreshock_stays_under_m5():
+    rng = np.random.default_rng(38)
+    city = generate_city_in_area(int(rng.integers(12, 41)), rng.uniform(30, 170), 38)
+    position_km, depth_km = city.side_km * rng.uniform(-0.4, 0.4, 2), rng.uniform(4, 9)
+    quakes = [
+        build_quake(city, position_km, depth_km, 2.6, 0.0),
+        build_quake(city, position_km + rng.normal(0, 1, 2), depth_km, 3.4, 4.0),
+    ]
+    case = build_waveform_case("foreshock", 38, city, quakes)
+    assert max(alert.solution.magnitude for alert in replay_picks(case.stations, case.picks)) < 5.0
