@@ -71,7 +71,7 @@ def merge_after_rough_solution(delay_s, origin_time, uncertainty_km):
     return merge_alerts([build_alert("a", solution=rough), build_alert("b", solution=later)])["b"].merged_into
 
 
-@pytest.mark.parametrize("uncertainty_km", [1.8, pytest.param(10.0, marks=ROUGH_PAIR)])
+@pytest.mark.parametrize("uncertainty_km", [1.8, 10.0, pytest.param(25.0, marks=ROUGH_PAIR)])
 def test_quake_with_only_a_rough_solution_is_not_merged_with_the_next_one(uncertainty_km):
     assert merge_after_rough_solution(13.0, NOW + 11.5, uncertainty_km) is None
 

@@ -26,7 +26,6 @@ _PATH_KM_MAX = 220.0
 # With fewer sites, an associator that has missed some picks can be confidently wrong.
 _RELIABLE_SITE_COUNT = 100
 _SAME_NOISE_INTERVAL_S_MAX = 2.0
-_LOCAL_SOURCE_UNCERTAINTY_KM_MAX = 4.0
 # An S wave that was fitted as a local source has been up to 3 s later than the quake's estimate predicted.
 _LOCAL_S_WAVE_MARGIN_S = 5.0
 
@@ -71,16 +70,16 @@ def mark_proven_separation(solution: Solution, others: Iterable[Solution]) -> So
 
 
 def are_separate_sources(a: Solution, b: Solution) -> bool:
-    """Return whether the later solution is a well-located P wave, long after the S wave of the earlier one.
+    """Return whether the later solution is a P wave, long after the S wave of the earlier one.
 
-    That S wave could be so late only if its source were far more distant, and its front would then be flat.
+    That S wave could be so late only if its source were more distant than the later solution allows.
     """
     first, second = sorted((a, b), key=get_onset)
     s_delay_s = _S_MINUS_P_S_PER_KM_MAX * _compute_path_km(first, get_onset(second))
+    s_delay_s = max(s_delay_s, compute_s_delay_s_max(second))
     s_travel_s = _compute_onset_distance_km(a, b) / _SLOWEST_S_VELOCITY_KM_S
     return (
-        second.horizontal_uncertainty_km < _LOCAL_SOURCE_UNCERTAINTY_KM_MAX
-        and _begins_with_p_wave(second)
+        _begins_with_p_wave(second)
         and get_onset(second).time - get_onset(first).time > s_delay_s + s_travel_s + _LOCAL_S_WAVE_MARGIN_S
     )
 
