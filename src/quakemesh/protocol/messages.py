@@ -231,6 +231,12 @@ class Reject(_Record, frozen=True, tag=13):
     ballot: Ballot
 
 
+class Resignation(_Record, frozen=True, tag=42):
+    """The sender no longer leads `ballot` or a lower one, so the members need not wait for its timeout."""
+
+    ballot: Ballot
+
+
 class Endorsement(_Record, frozen=True, tag=14):
     successor: Epoch
     vote: Vote
@@ -330,7 +336,7 @@ class SilentTestReply(_Record, frozen=True, tag=31):
 
 LeaderRequest = Prepare | Lead | Accept | AcceptReconfiguration
 LeaderReply = Promise | ReconfigurationAccepted | Reject | Endorsement
-CommitteeMessage = LeaderRequest | LeaderReply | Proposal | ShakingReport | Accepted
+CommitteeMessage = LeaderRequest | LeaderReply | Resignation | Proposal | ShakingReport | Accepted
 GossipMessage = (
     Announcement
     | TrustNotice

@@ -43,6 +43,7 @@ from quakemesh.protocol.messages import (
     Reconfiguration,
     ReconfigurationAccepted,
     Reject,
+    Resignation,
 )
 from quakemesh.protocol.versions import compute_issuer_id
 
@@ -90,6 +91,7 @@ class Driver:
         self._epoch_time = self._expiry_time = clock.monotonic
         self._quake_time = math.inf
         self._has_kept_turn = False
+        self._followed_leader: Leader | None = None
         self._answer_times: dict[tuple[LeaderRequest, int], float] = {}
 
     @property
@@ -145,12 +147,16 @@ class Driver:
             case ReconfigurationAccepted() if reply.ballot == leader.ballot and leader.reconfiguration_round:
                 self._tally.add_votes(leader.reconfiguration_round, (reply.vote,))
 
+    def handle_resignation(self, sender: int, resignation: Resignation) -> None:
+        self._election.handle_resignation(sender, resignation.ballot)
+
     def run_step(self, is_quake_waiting: bool) -> None:
         self._quake_time = min(self._quake_time, self._clock.monotonic) if is_quake_waiting else math.inf
         self._update_replica()
         self._answer_requests()
         self._update_leadership(is_quake_waiting)
         self._check_quorum()
+        self._announce_resignation()
 
     def propose_alerts(self) -> None:
         replica, leader = self._replica, self._replica.leader
@@ -239,6 +245,15 @@ class Driver:
                 self._start_ballot(epoch)
         elif leader.is_prepared and leader.has_later_boot() and not (is_quake_waiting or leader.rounds):
             self._start_ballot(leader.epoch)
+
+    def _announce_resignation(self) -> None:
+        """The members promise no rival while they trust this leader, and only a new quake shortens that."""
+        leader, previous = self._replica.leader, self._followed_leader
+        if leader is None and previous is not None:
+            others = [member for member in previous.epoch.members if member != self._member.node_index]
+            self._channel.broadcast(others, Resignation, Resignation(previous.ballot))
+        if leader is None or leader.is_prepared or previous is not None:
+            self._followed_leader = leader
 
     def _start_ballot(self, epoch: Epoch) -> None:
         # A counter that follows the clock usually exceeds every earlier one without first being rejected.

@@ -91,6 +91,10 @@ class Election:
         self._term = _Term(ballot, is_emergency, start_time, now + duration_s)
         self._vacancy_time = math.inf
 
+    def handle_resignation(self, sender: int, ballot: Ballot) -> None:
+        if self._term.ballot.leader == sender and self._term.ballot <= ballot:
+            self._term = self._term._replace(start_time=-math.inf, expiry_time=-math.inf)
+
     def has_leader(self, is_emergency: bool) -> bool:
         """Return whether some member seems to lead a regular, or an emergency, ballot."""
         if (own := self._replica.leader) and own.is_prepared:

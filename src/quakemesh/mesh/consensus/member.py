@@ -33,6 +33,7 @@ from quakemesh.protocol.messages import (
     Proposal,
     ReconfigurationAccepted,
     Reject,
+    Resignation,
     Role,
     ShakingReport,
 )
@@ -138,6 +139,8 @@ class CommitteeMember(RoleMachine):
                 # too.
                 self._quorum.request_results(self._detector.health.timeout_s)
                 self._review_timer.start(self._detector.health.timeout_s + _BUSY_INTERVAL_S)
+            case Resignation():
+                self._driver.handle_resignation(sender, message)
             case Endorsement():
                 if reconfiguration := self._endorsements.add_endorsement(message):
                     self._driver.propose_reconfiguration(reconfiguration)
