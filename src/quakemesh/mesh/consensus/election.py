@@ -136,9 +136,7 @@ class Election:
             return current or stable_epoch
         is_quake_waiting = quake_wait_s >= 0
         # The ballot is then prepared while the timeout runs.
-        is_at_risk = (
-            is_quake_waiting and not self._detector.health.is_congested and self._quorum.is_majority_silent()
-        )
+        is_at_risk = is_quake_waiting and self._is_majority_failing()
         if not (is_at_risk or self._quorum.is_majority_missing()):
             return regular
         outage_s = sorted(map(self._detector.get_outage_s, regular.members))[regular.majority - 1]
@@ -164,6 +162,17 @@ class Election:
         else:
             self._vacancy_time = min(self._vacancy_time, now)
         return now >= self._vacancy_time + position * _TURN_RATIO * timeout_s
+
+    def _is_majority_failing(self) -> bool:
+        """Return whether the majority is silent, and one lost datagram cannot explain that."""
+        detector, regular = self._detector, self._replica.acceptor.epoch
+        missing_count = regular.majority - self._quorum.count_answering_members()
+        silent_count = sum(
+            not (detector.is_answering(member) or detector.is_overdue(member)) for member in regular.members
+        )
+        return (
+            missing_count > 0 and (missing_count, silent_count) != (1, 1) and not detector.health.is_congested
+        )
 
     def _select_epoch_without_flapping(self) -> Epoch | None:
         """Return an epoch of stable candidates if the regular majority depends on flapping members.
