@@ -19,7 +19,7 @@ from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.mesh.transport.uplink import Uplink
-from quakemesh.protocol.messages import Ack, Announcement, Role
+from quakemesh.protocol.messages import Ack, Announcement, Role, Summary
 from quakemesh.protocol.wire import Header
 from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.scenario import Scenario
@@ -43,6 +43,7 @@ class Node:
         rng, phase = random.Random(1), PhaseTracker(self.clock, lambda: False)
         member = LocalMember(build_plan().roster, 0, build_plan().derive_key(0), self.clock)
         self.phase, self.uplink = phase, Uplink(self.clock, is_gateway=False)
+        self.sent_types = []
         self._scheduler = Scheduler(self.clock, rng)
         self.detector = FailureDetector(0, self.clock)
         self.channel = Channel(member, self, self._scheduler, self.detector)
@@ -50,6 +51,7 @@ class Node:
 
     def send_message(self, peer, message, needs_ack, via=None, is_redundant=False):
         self.sent_counts[peer] += 1
+        self.sent_types.append(type(message).__name__)
         if needs_ack and peer in self.round_trips_s:
             ack = Header(peer, 0, needs_ack=False), Ack(self.sent_counts[peer], 0)
             receive_ack = partial(self.channel.receive_datagram, ack, None)
@@ -211,3 +213,17 @@ def test_bulk_requests_leave_a_reserve_and_all_requests_keep_the_budget():
     for _ in range(9):
         node.probe_peers(range(NODE_COUNT), wait_s=0.25)
     assert node.sent_counts.total() == PROBE_BURST + 2 * PROBE_RATE_PER_S
+
+
+@pytest.mark.parametrize(
+    ("burst_count", "expected_types"), [(0, ["Summary"] * 2), (50, ["Summary", "Ping", "Summary"])]
+)
+def test_busy_uplink_repeats_a_long_message_only_after_a_probe_is_answered(burst_count, expected_types):
+    node = Node({})
+    node.channel.send_reliably(PEER, "key", Summary(0, b"", ()))
+    node.round_trips_s[PEER] = 0.03
+    for _ in range(burst_count):
+        node.uplink.add_datagram(bytes(1000), "Announcement")
+    node.run_for(2)
+    assert node.sent_types == expected_types
+    assert node.detector.get_status(PEER) is PeerStatus.ALIVE

@@ -13,7 +13,7 @@ from quakemesh.mesh.timers import Scheduler
 from quakemesh.mesh.transport.links import PEER_COUNT_MAX, Links
 from quakemesh.mesh.transport.uplink import Burst
 from quakemesh.protocol.epoch_chain import EpochId, compute_epoch_id
-from quakemesh.protocol.messages import Ack, Announcement, Heartbeat, Message, Ping, Role
+from quakemesh.protocol.messages import Ack, Announcement, Heartbeat, Message, Ping, Proposal, Role, Summary
 from quakemesh.protocol.roster import Address
 
 # Transmissions that are due within this time share one scan.
@@ -35,6 +35,8 @@ class _Transmission:
     attempt: int = 1
     is_deferred: bool = False
     """It has been missed, and was not retransmitted."""
+    is_withheld: bool = False
+    """A probe was sent in its place, and any acknowledgement releases it."""
     successor: Message | None = None
     """A newer message with the same key."""
 
@@ -223,9 +225,21 @@ class Channel:
         self._pending[peer][key] = transmission
         self._detector.record_request(peer, departure_time)
         self._scan_timer.start(TIMEOUT_S_MIN / ATTEMPT_COUNT)
+        if self._needs_probe_first(peer, message, attempt):
+            transmission.is_withheld = True
+            transmission = _Transmission(Ping, _PING, transmission.sent_time, departure_time)
         self._send_datagram(peer, path, transmission)
         if path.relay is not None:
             self._send_datagram(peer, path, transmission, path.relay, self._links.is_heard_directly(peer))
+
+    def _needs_probe_first(self, peer: int, message: Message, attempt: int) -> bool:
+        """In a partition, long messages for unreachable peers would fill a slow uplink."""
+        if self.uplink.is_idle or not isinstance(message, (Announcement, Proposal, Summary)):
+            return False
+        if attempt == 1 and isinstance(message, Announcement) and message.role is Role.MEMBER:
+            # A member that can receive but not send is still warned.
+            return False
+        return not self._detector.is_answering(peer)
 
     def _send_datagram(
         self,
@@ -288,6 +302,10 @@ class Channel:
                 del pending[key]
                 if transmission.successor is not None:
                     self._transmit(peer, key, transmission.successor)
+            elif transmission.is_withheld:
+                self._transmit(
+                    peer, key, transmission.successor or transmission.message, transmission.attempt
+                )
             else:
                 self._detector.record_request(peer, max(self._clock.monotonic, transmission.departure_time))
         if not pending:
