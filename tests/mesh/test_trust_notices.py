@@ -11,9 +11,10 @@ from support.mesh.impostor import Impostor, Signers
 LOSSLESS_LINKS = replace(LINKS, loss=0)
 
 
-def send_forgery(cluster, senders, vouched_id="forged"):
+def send_forgery(cluster, senders, vouched_id="forged", voters=None):
     """Return the members that are warned, although the committee answers."""
     keys, impostors = Signers(cluster), [Impostor(cluster, sender) for sender in senders]
+    keys.emergency_epoch = replace(keys.emergency_epoch, members=voters or keys.emergency_epoch.members)
     cluster.run_until(8)
     receivers = [member for member in cluster.members if member not in (*senders, *keys.members)]
     for impostor in impostors:
@@ -39,6 +40,42 @@ def test_two_aggregators_are_believed_only_by_the_ordinary_nodes_of_their_cell()
     ranking = cluster.roster.topology.rank_aggregators(0)
     expected = set(ranking).intersection(cluster.ordinary_nodes).difference(Signers(cluster).members)
     assert send_forgery(cluster, ranking[:2]) == expected != set()
+
+
+@pytest.mark.parametrize(
+    ("node_count", "witness_count", "is_believed"), [(220, 3, True), (220, 2, False), (80, 3, False)]
+)
+def test_three_witnesses_replace_one_aggregator_only_in_a_large_network(
+    node_count, witness_count, is_believed
+):
+    cluster = ScriptedCluster(quakes=(), node_count=node_count, links=LOSSLESS_LINKS)
+    topology, ranking = cluster.roster.topology, cluster.roster.topology.rank_aggregators(0)
+    ordinary_nodes = sorted(cluster.ordinary_nodes, key=lambda node: (node in ranking, node))
+    witnesses = [node for node in ordinary_nodes if node in topology.witnesses][:witness_count]
+    others = [node for node in ordinary_nodes if node not in topology.witnesses]
+    warned = send_forgery(cluster, ranking[:1], voters=(*witnesses, *others)[:5])
+    expected = set(ranking).intersection(ordinary_nodes).difference(Signers(cluster).members)
+    assert warned.difference(witnesses, others[:3]) == (expected if is_believed else set())
+
+
+@pytest.mark.parametrize(
+    ("killed_count", "has_witnesses", "warning_count"), [(3, True, 1), (3, False, 0), (2, True, 0)]
+)
+def test_votes_of_witnesses_shorten_the_wait_to_one_missed_probe(killed_count, has_witnesses, warning_count):
+    cluster = ScriptedCluster(quakes=(), node_count=220, links=LOSSLESS_LINKS)
+    keys, witnesses = Signers(cluster), cluster.roster.topology.witnesses
+    node, sender, *others = (
+        node for node in cluster.ordinary_nodes if node not in (*witnesses, *keys.members)
+    )
+    keys.emergency_epoch = replace(
+        keys.emergency_epoch, members=witnesses[5:10] if has_witnesses else tuple(others[:5])
+    )
+    impostor = Impostor(cluster, sender)
+    cluster.add_fault(KillFault(at_s=7.9), cluster.committee[:killed_count])
+    cluster.run_until(8)
+    impostor.send_message([node], Announcement(Role.MEMBER, keys.forge_certificate(keys.forge_alert())))
+    cluster.run_for(0.15)
+    assert cluster.get_warning_counts([node]) == {warning_count}
 
 
 def test_associator_and_aggregator_do_not_add_up():

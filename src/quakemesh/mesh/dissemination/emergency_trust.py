@@ -7,7 +7,7 @@ from quakemesh.mesh.dissemination.deliverer import Deliverer
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.dissemination.table_entry import TableEntry
-from quakemesh.mesh.dissemination.trust_notices import REQUIRED_SENDER_COUNT, TrustNotices
+from quakemesh.mesh.dissemination.trust_notices import TrustNotices
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
@@ -73,10 +73,9 @@ class EmergencyTrust:
     def review_entry(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
         if announcement.is_vouched:
             self._notices.add_notice(sender, entry.alert.event_id)
-        sender_count = self._notices.count_senders(entry.alert.event_id)
-        if sender_count >= REQUIRED_SENDER_COUNT or self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
+        if self._is_vouched(entry) or self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
             self._deliverer.deliver_entry(entry)
-        elif sender_count and not self._member.has_upper_role:
+        elif self._notices.count_senders(entry.alert.event_id) and not self._member.has_upper_role:
             # The second notice is probably on its way, and the probes of a whole city would delay it.
             self._consult_timer.start(self._detector.health.answer_delay_s)
         elif self._member.cell is not None or sender not in self._member.chain.current.members:
@@ -86,6 +85,7 @@ class EmergencyTrust:
         """Relay once the majority is silent, so that the timeouts of all tiers run in parallel."""
         if not self._quorum.is_majority_silent():
             return
+        self._deliver_vouched_entries()
         for entry in self._events:
             if not entry.is_trusted and entry.can_start_warning(self._clock) and self._may_trust(entry):
                 self._deliverer.relay_untrusted_entry(entry)
@@ -110,13 +110,29 @@ class EmergencyTrust:
         ):
             self._quorum.request_results(_PROBE_AGE_S_MAX)
 
+    def _is_vouched(self, entry: TableEntry) -> bool:
+        """The votes of witnesses replace a whole timeout, or one notice to a lower tier."""
+        sender_count = self._notices.count_senders(entry.alert.event_id)
+        if sender_count > 1 or not self._is_signed_by_witnesses(entry):
+            return sender_count > 1
+        is_silent = self._quorum.is_majority_silent() and entry.can_start_warning(self._clock)
+        return (is_silent and self._may_trust(entry)) or bool(
+            sender_count and not self._member.has_upper_role
+        )
+
+    def _is_signed_by_witnesses(self, entry: TableEntry) -> bool:
+        """Their leader has timed out on the majority. In a small network, too many members are witnesses."""
+        member, committee = self._member, self._member.chain.current.members
+        if member.is_network_small or member.node_index in committee:
+            return False
+        witnesses = {*committee, *member.roster.topology.witnesses}
+        return all(vote.node_index in witnesses for vote in entry.certificate.votes)
+
     def _deliver_vouched_entries(self) -> None:
         if entries := [
             entry
             for entry in self._events
-            if not entry.is_trusted
-            and entry.has_authority
-            and self._notices.count_senders(entry.alert.event_id) >= REQUIRED_SENDER_COUNT
+            if not entry.is_trusted and entry.has_authority and self._is_vouched(entry)
         ]:
             self._deliver_entries(entries)
 

@@ -21,8 +21,6 @@ from quakemesh.protocol.messages import Role, TrustNotice
 from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
-REQUIRED_SENDER_COUNT = 2
-
 _SENDER_COUNT_MAX = 64
 _EVENT_COUNT_MAX = 4
 
