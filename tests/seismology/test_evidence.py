@@ -44,3 +44,23 @@ def test_two_picks_after_a_burst_wait_for_a_third(burst_frequency_hz, wave_count
         Observation(2 + index, 0.5 + index / 10, 0.1, 0.7, frequency_hz=9.0) for index in range(wave_count)
     ]
     assert (select_evidence(stations, burst + wave, now) is not None) is has_evidence
+
+
+@pytest.mark.parametrize(
+    "wave_times", [(-0.3, 0.1), (-0.3, -0.2), (0.05, 0.4)], ids=["around", "ahead", "after"]
+)
+def test_two_picks_wait_for_a_third_whenever_the_burst_begins(wave_times):
+    stations = build_stations([(0, 0), (0.5, 0), (0, 0.5), (8, 0), (8, 4), (0, 7)])
+    burst = [Observation(node, node / 10, 0.1, 0.7, frequency_hz=16.0) for node in range(3)]
+    wave = [
+        Observation(node, time, 0.1, 0.7, frequency_hz=8.0) for node, time in enumerate((*wave_times, 0.5), 3)
+    ]
+    assert select_evidence(stations, burst + wave[:2], 0.6) is None
+    assert set(wave) <= set(select_evidence(stations, burst + wave, 0.7))
+
+
+def test_burst_with_a_high_frequency_awaits_a_third_pick_although_the_wave_has_a_higher_one():
+    stations = build_stations([(0, 0), (0.5, 0), (0, 0.5), (8, 0), (8, 4)])
+    picks = [Observation(node, node / 10, 0.1, 0.7, frequency_hz=13.0 + node) for node in range(5)]
+    assert select_evidence(stations, picks, 0.6) is None
+    assert select_evidence(stations, picks, 1.3) is not None

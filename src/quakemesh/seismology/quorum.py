@@ -5,7 +5,7 @@ The quorum is a necessary condition that any receiver can check. It is not a noi
 
 import math
 from collections.abc import Callable, Iterator, Sequence
-from itertools import islice
+from itertools import compress, islice
 from statistics import fmean
 
 import numpy as np
@@ -112,18 +112,23 @@ def _is_later_quorum_due(stations: StationTable, observations: Sequence[Observat
 
 
 def _is_corroboration_due(stations: StationTable, observations: Sequence[Observation], now: float) -> bool:
-    """Return whether a burst explains all but the last two picks, and the alert can still wait for a third.
+    """Return whether a burst explains all picks but two, and the alert can still wait for a third.
 
-    Such a burst fits one footprint, cannot reach those two picks, and has a higher frequency.
+    Such a burst fits one footprint, cannot reach those two picks, and has a higher frequency than they or a
+    typical pick have. The wave can reach other sites before it, during it or after it.
     """
-    *burst, second_last, last = sorted(observations, key=_get_arrival_order)
-    later = [second_last, last]
-    return (
-        fmean(map(_compute_log_frequency, burst)) > fmean(map(_compute_log_frequency, later))
-        and _compute_distances_km(stations, burst, later).min() > 2 * FOOTPRINT_RADIUS_KM
-        and _compute_distances_km(stations, burst, burst).max() < 2 * FOOTPRINT_RADIUS_KM
-        and not _has_older_quorum(stations, observations, now - _LATER_QUORUM_TIMEOUT_S)
-    )
+    # At least one of any three picks is the burst's.
+    for is_near in _compute_distances_km(stations, observations[:3], observations) < 2 * FOOTPRINT_RADIUS_KM:
+        if np.count_nonzero(~is_near) != 2:
+            continue
+        burst, others = (list(compress(observations, mask)) for mask in (is_near, ~is_near))
+        if (
+            fmean(map(_compute_log_frequency, burst)) > min(fmean(map(_compute_log_frequency, others)), 0)
+            and _compute_distances_km(stations, burst, others).min() > 2 * FOOTPRINT_RADIUS_KM
+            and _compute_distances_km(stations, burst, burst).max() < 2 * FOOTPRINT_RADIUS_KM
+        ):
+            return not _has_older_quorum(stations, observations, now - _LATER_QUORUM_TIMEOUT_S)
+    return False
 
 
 def _has_older_quorum(stations: StationTable, observations: Sequence[Observation], end_time: float) -> bool:
