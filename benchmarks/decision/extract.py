@@ -16,7 +16,7 @@ from benchmarks.decision.runner import P_WINDOW_S, find_qualification, iterate_e
 from benchmarks.decision.waveforms import load_noise_records
 from benchmarks.detection.common import map_seeds
 from quakemesh.seismology.association import quake_search
-from quakemesh.seismology.classification.decision_rule import Verdict, find_failed_gate
+from quakemesh.seismology.classification.decision_rule import Judgment, Verdict, find_failed_gate
 from quakemesh.seismology.classification.features import compute_features
 from quakemesh.seismology.classification.gates import has_quorum
 
@@ -54,7 +54,7 @@ def record_case(rng, case):
         return Verdict.BACKGROUND
 
     end_time = max(end_time, case.start_time + case.backlog_s + 0.4)
-    with patch.object(quake_search, "judge_candidate", record_candidate):
+    with patch.object(quake_search, "judge_candidate", lambda context: Judgment(record_candidate(context))):
         for now, detections in iterate_evaluations(case, end_time, interval_s):
             if case.follows_quake and now >= case.start_time and not detections:
                 return []

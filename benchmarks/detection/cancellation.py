@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from benchmarks.detection.common import FIRST_SEED, build_city, format_percentiles, map_seeds
 from quakemesh.replay.engine import LivenessChange, Replay
-from quakemesh.seismology.classification.decision_rule import Verdict
+from quakemesh.seismology.classification.decision_rule import Judgment, Verdict
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.pick_generator.batch import iterate_picks, list_updated_picks, merge_batches
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME, NOISE_SOURCES, generate_case
@@ -32,7 +32,7 @@ END_TIME = 100.0
 
 
 def accept_any_wave(features):
-    return Verdict.QUAKE if features.pick_count >= FORCED_PICK_COUNT else Verdict.BACKGROUND
+    return Judgment(Verdict.QUAKE if features.pick_count >= FORCED_PICK_COUNT else Verdict.BACKGROUND)
 
 
 def force_false_alerts():

@@ -198,6 +198,7 @@ class Detector:
         times = picks.times[new_rows.start :][picks.claims[new_rows.start :] == UNCLAIMED]
         if self._has_liveness_changed:
             self._has_liveness_changed = False
+            self._search.backoff.clear()
             is_recent = picks.times + picks.delays_s > now - _LIVENESS_LOOKBACK_S
             times = picks.times[is_recent & (picks.claims == UNCLAIMED)]
         if self._has_late_site_failed:

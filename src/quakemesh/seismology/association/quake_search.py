@@ -13,6 +13,7 @@ from quakemesh.seismology.association.noise_rates import (
     find_masked_sites,
 )
 from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
+from quakemesh.seismology.association.search_backoff import SearchBackoff
 from quakemesh.seismology.association.site_map import LARGE_SITE_COUNT, SMALL_SITE_COUNT, SiteMap
 from quakemesh.seismology.association.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.association.wave_search import WaveCache
@@ -32,6 +33,8 @@ _SPACINGS_KM = (0.0, 6.33)
 _HALF_WINDOWS_S = (1.2, 5.0)
 _UNUSUAL_SIGMA_COUNT = 4.0
 _STEADY_CODA_SITE_COUNT = 500
+# Among fewer sites, the further picks that end a backoff take too long.
+_BACKOFF_SITE_COUNT = 150
 _STRAY_PICKS_PER_EXPECTED = 3.0
 # Among more picks than this, bursts no longer distort the fit.
 _DISTORTED_PICK_COUNT_MAX = 160
@@ -41,10 +44,16 @@ _BURST_LEAD_S_MIN = 0.5
 
 
 class Refusal(NamedTuple):
-    """Why the picks in `rows` of the pick buffer are no quake."""
+    """Why the picks in `rows` of the pick buffer are no quake. `is_clear` is as in a `Judgment`."""
 
     verdict: Verdict
     rows: IndexArray
+    is_clear: bool = False
+
+
+def _merge_refusals(refusal: Refusal, other: Refusal | None) -> Refusal | None:
+    """Return `refusal`, unless the `other` test of its picks has found a quake."""
+    return other and refusal._replace(is_clear=refusal.is_clear and other.is_clear)
 
 
 @dataclass(frozen=True)
@@ -55,6 +64,7 @@ class QuakeSearch:
     tracker: Tracker
     settings: DetectorSettings
     waves: WaveCache = field(default_factory=WaveCache)
+    backoff: SearchBackoff = field(default_factory=SearchBackoff)
 
     def search_quake(self, focus_time: float, now: float) -> Refusal | None:
         """Start a track if there is a quake. Return None then, and if the picks are too few to be unusual."""
@@ -83,7 +93,17 @@ class QuakeSearch:
         if is_one_burst and 2 * len(rows) <= sites.count_working_sites():
             # Most searches end here, before the cost of a fit.
             return Refusal(Verdict.LOCAL_SOURCES, central_rows) if len(central_rows) >= count_min else None
-        return self._test_window(rows, count_min, focus_time + half_window_s, now)
+        if verdict := self.backoff.find_verdict(picks.times[rows], now):
+            return Refusal(verdict, rows)
+        refusal = self._test_window(rows, count_min, focus_time + half_window_s, now)
+        if (
+            refusal
+            and refusal.is_clear
+            and self.tracker.has_tracks
+            and sites.live_site_count > _BACKOFF_SITE_COUNT
+        ):
+            self.backoff.add_refusal(picks.times[rows], refusal.verdict, now)
+        return refusal
 
     def _count_coda_picks(self, end_time: float, duration_s: float) -> float:
         """Return the unclaimed picks of an interval in a coda. Among few sites, they predict little."""
@@ -97,11 +117,14 @@ class QuakeSearch:
         """Test `rows` without the bursts that could hide a quake, then all, the P picks and a quorum."""
         is_burst = self._find_separate_bursts(rows, now)
         has_remainder = count_min <= np.count_nonzero(~is_burst) < len(rows)
-        if has_remainder and self._test_rows(rows, is_burst, end_time, now) is None:
+        remainder_refusal = self._test_rows(rows, is_burst, end_time, now) if has_remainder else None
+        if has_remainder and remainder_refusal is None:
             return None
         refusal = self._test_rows(rows, np.zeros_like(is_burst), end_time, now)
-        if refusal and self._confirm_without_s_picks(rows, is_burst, end_time, now):
-            return None
+        if refusal and remainder_refusal:
+            refusal = _merge_refusals(refusal, remainder_refusal)
+        if refusal and (is_s_pick := self._find_later_s_picks(rows, is_burst)).any():
+            refusal = _merge_refusals(refusal, self._test_rows(rows, is_burst | is_s_pick, end_time, now))
         if len(rows) > FORGED_NODE_COUNT_MAX:
             # A backlog has the S picks too, which the same search of live picks has not received yet.
             may_be_p = self.picks.phase_hints[rows] != PhaseHint.S
@@ -116,19 +139,17 @@ class QuakeSearch:
                 )
         return refusal
 
-    def _confirm_without_s_picks(
-        self, rows: IndexArray, is_burst: BoolArray, end_time: float, now: float
-    ) -> bool:
-        """Return whether `rows` are a quake without the horizontal picks that follow the first vertical one.
+    def _find_later_s_picks(self, rows: IndexArray, is_burst: BoolArray) -> BoolArray:
+        """Return which of `rows` are horizontal picks that follow the first vertical one, in a small network.
 
         A site that misses a weak P wave still picks its S wave, and one fit to both phases is diffuse.
         """
         hints, times = self.picks.phase_hints[rows], self.picks.times[rows]
         is_vertical = (hints == PhaseHint.P) & ~is_burst
         if self.sites.site_count > SMALL_SITE_COUNT or is_vertical.sum() < QUORUM_SITE_COUNT:
-            return False
-        is_s_pick = (hints == PhaseHint.S) & (times > times[is_vertical].min() + S_DELAY_S_MIN)
-        return bool(is_s_pick.any()) and self._test_rows(rows, is_burst | is_s_pick, end_time, now) is None
+            return np.zeros_like(is_burst)
+        is_s_pick: BoolArray = (hints == PhaseHint.S) & (times > times[is_vertical].min() + S_DELAY_S_MIN)
+        return is_s_pick
 
     def _find_separate_bursts(self, rows: IndexArray, now: float) -> BoolArray:
         """Return which of `rows` form bursts that are earlier, or less like a rupture, than the others."""
@@ -168,9 +189,9 @@ class QuakeSearch:
             context = CandidateContext(
                 self.stations, sites, picks, self.settings, candidate, now, coda_rate_hz
             )
-            verdict = judge_candidate(context)
+            verdict, is_clear = judge_candidate(context)
             if verdict is not Verdict.QUAKE and not self.tracker.is_certified_backlog(candidate, now):
-                return Refusal(verdict, candidate.rows)
+                return Refusal(verdict, candidate.rows, is_clear)
             self.tracker.start_track(candidate, now)
             return None
 
@@ -180,5 +201,6 @@ class QuakeSearch:
             return refusal
         # The model was fitted with the silence of masked sites, so that is ignored only after a refusal.
         masked_sites = find_masked_sites(picks, rows)
-        is_confirmed = len(masked_sites) and test_wave(np.concatenate([excluded_sites, masked_sites])) is None
-        return None if is_confirmed else refusal
+        if not len(masked_sites):
+            return refusal
+        return _merge_refusals(refusal, test_wave(np.concatenate([excluded_sites, masked_sites])))

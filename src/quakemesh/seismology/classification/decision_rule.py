@@ -5,6 +5,7 @@ docs/detection.md explains the rule.
 
 import math
 from enum import Enum, auto
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,6 +16,7 @@ from quakemesh.seismology.classification.model import CODA_FEATURE_NAME, CODA_WE
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 
 _EVIDENCE_MIN = 12.0
+_CLEAR_REFUSAL_MARGIN = 4.0
 
 # The log odds that an alert needs, by live site count. They fall from early to late between two ages.
 _LOG_SITE_COUNTS = np.log([3, 10, 30, 300, 2000])
@@ -46,10 +48,17 @@ NOISE_CLASSES = (Verdict.BACKGROUND, Verdict.LOCAL_SOURCES, Verdict.COMMON_CAUSE
 """The outputs of the model."""
 
 
-def judge_candidate(context: CandidateContext) -> Verdict:
+class Judgment(NamedTuple):
+    """`is_clear` marks a refusal that only further picks are likely to reverse."""
+
+    verdict: Verdict
+    is_clear: bool = False
+
+
+def judge_candidate(context: CandidateContext) -> Judgment:
     """Return `QUAKE`, the gate that refuses the candidate, or its most probable other cause."""
     if verdict := find_failed_gate(context):
-        return verdict
+        return Judgment(verdict, is_clear=verdict is Verdict.BACKGROUND)
     # Both are loaded by the warm-up, so that no decision waits for the disk.
     quiet_model, coda_model, features = load_model(), load_model(CODA_WEIGHTS_PATH), compute_features(context)
     log_odds, noise_class = _apply_model(quiet_model, features)
@@ -64,8 +73,9 @@ def judge_candidate(context: CandidateContext) -> Verdict:
     is_live = context.picks.has_amplitude_updates
     threshold = compute_threshold(context.sites.live_site_count, context.threshold_age_s, is_live)
     if log_odds >= threshold + context.settings.evidence_margin:
-        return Verdict.QUAKE if gates.has_quorum(context) else Verdict.NO_QUORUM
-    return noise_class
+        return Judgment(Verdict.QUAKE if gates.has_quorum(context) else Verdict.NO_QUORUM)
+    final_threshold = compute_threshold(context.sites.live_site_count, math.inf, is_live)
+    return Judgment(noise_class, is_clear=log_odds < final_threshold - _CLEAR_REFUSAL_MARGIN)
 
 
 def _apply_model(model: Model, features: dict[str, float]) -> tuple[float, Verdict]:
