@@ -22,6 +22,7 @@ from benchmarks.detection.common import (
     list_districts,
     list_picks,
     map_seeds,
+    measure_alarmed_share,
 )
 from benchmarks.detection.exposure import DAILY_SOURCES
 from benchmarks.detection.waveform_picks import sort_picks
@@ -145,12 +146,18 @@ def iterate_samples(city, districts, sample_count, has_daily_sources, seed):
 
 
 def run_day(node_count, layout, sample_count, has_daily_sources, seed):
-    """Return the stratum and weight of each sample, and whether it alerted."""
+    """Return each sample's stratum, weight and share of alarmed nodes, which is None without an alert."""
     city = build_city(node_count, layout, seed)
     stations = StationTable.from_stations(city.stations)
     samples = iterate_samples(city, list_districts(stations), sample_count, has_daily_sources, seed)
     return [
-        (stratum, weight, np.isfinite(find_decision_time(stations, districts, picks)))
+        (
+            stratum,
+            weight,
+            measure_alarmed_share(stations, picks)
+            if np.isfinite(find_decision_time(stations, districts, picks))
+            else None,
+        )
         for stratum, districts, picks, weight in samples
     ]
 
@@ -168,16 +175,25 @@ def main(
     for seed, samples in map_seeds(
         run_day, (nodes, layout, groups, daily_sources), first_seed, seeds, workers
     ).items():
-        for stratum, weight, has_alerted in samples:
+        for stratum, weight, alarmed_share in samples:
             for key in (stratum, "total"):
-                strata[key].append((seed, weight * DAYS_PER_YEAR / seeds, has_alerted))
-    print("noise | cases a year | replayed | alerts | alerts a year | standard error | seeds with an alert")
+                strata[key].append((seed, weight * DAYS_PER_YEAR / seeds, alarmed_share))
+    print("noise | cases a year | replayed | alerts | a year | standard error | alarms | a year | seeds")
     for stratum, rows in sorted(strata.items(), key=lambda item: (item[0] == "total", item[0])):
-        alerts = [(seed, weight) for seed, weight, has_alerted in rows if has_alerted]
-        weights = np.array([weight for _, weight in alerts])
+        alerts = [row for row in rows if row[2] is not None]
+        weights = np.array([weight for _, weight, _ in alerts])
+        alarm_weights = [weight for _, weight, alarmed_share in alerts if alarmed_share]
         counts = round(sum(weight for _, weight, _ in rows)), len(rows), len(alerts)
         rates = f"{weights.sum():.2f}", f"{np.linalg.norm(weights):.2f}"
-        print(stratum, *counts, *rates, [seed for seed, _ in alerts[:8]], sep=" | ")
+        print(
+            stratum,
+            *counts,
+            *rates,
+            len(alarm_weights),
+            f"{sum(alarm_weights):.2f}",
+            [row[0] for row in alerts[:8]],
+            sep=" | ",
+        )
 
 
 if __name__ == "__main__":

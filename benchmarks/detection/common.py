@@ -7,11 +7,14 @@ from functools import partial
 import numpy as np
 
 from quakemesh.protocol.topology import DISTRICT_SIZE_MAX, Topology
+from quakemesh.replay.engine import LivenessChange, Replay
+from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.simulation.city import generate_city
 from quakemesh.simulation.pick_generator.batch import iterate_picks, list_updated_picks
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
 FIRST_SEED = 10_000
 """Smaller seeds were used for tuning."""
@@ -82,6 +85,18 @@ def find_decision_time(stations, districts, picks, is_live=None, end_time=math.i
             )
             now = max(due_time, now + EVALUATION_INTERVAL_S)
     return decision_time
+
+
+def measure_alarmed_share(stations, picks, is_live=None):
+    """Return the share of all nodes that the alerts for `picks` alarm at the default threshold."""
+    offline_nodes = [] if is_live is None else np.flatnonzero(~is_live).tolist()
+    liveness = [LivenessChange(0.0, node, False) for node in offline_nodes]
+    intensities = np.zeros(len(stations.latitude))
+    for alert in Replay(stations).process_picks(picks, liveness):
+        if alert.is_live(alert.issued_time):
+            forecast = compute_area_intensity(alert.get_alarm_area(), stations.latitude, stations.longitude)
+            intensities = np.maximum(intensities, forecast)
+    return float(np.mean(intensities >= DEFAULT_ALARM_INTENSITY))
 
 
 def compute_error_km(solution, quake):
