@@ -8,7 +8,6 @@ from quakemesh.seismology.classification.decision_rule import NOISE_CLASSES, Ver
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 
 LABEL_NAMES = ("age_s", "live_site_count", "latency_s", "is_due", "true_count", "true_share", "sample_weight")
-OVERLAP_FAMILIES = ("summed-coda", "summed-mixed", "summed-noise", "summed-second-quake")
 FAMILY_CLASSES = {
     **dict.fromkeys(
         ("burst", "2-bursts", "3-bursts", "many-bursts", "simulated-burst", "summed-coda", "train"),
@@ -16,7 +15,7 @@ FAMILY_CLASSES = {
     ),
     **dict.fromkeys(("power-dip", "power-return", "sirens", "summed-noise"), Verdict.COMMON_CAUSE),
     **dict.fromkeys(("thunder", "sonic-boom"), Verdict.SLOW_FRONT),
-    **dict.fromkeys(("coincidence", "coda"), Verdict.BACKGROUND),
+    **dict.fromkeys(("coincidence", "coda", "later-phase"), Verdict.BACKGROUND),
 }
 # The prior is the mix of the cases, times these factors.
 FAMILY_WEIGHTS = {
@@ -28,6 +27,7 @@ FAMILY_WEIGHTS = {
     "summed-coda": 20.0,
     "summed-noise": 3.0,
     "summed-second-quake": 2.0,
+    "later-phase": 0.1,
     "weak": 0.5,
     "real": 2.0,
     "quake": 2.0,
@@ -48,6 +48,10 @@ class Candidates(NamedTuple):
     @property
     def feature_names(self):
         return [name for name in self.columns if name not in LABEL_NAMES]
+
+    def select_rows(self, is_selected):
+        columns = {name: column[is_selected] for name, column in self.columns.items()}
+        return Candidates(self.cases, self.case_indexes[is_selected], columns)
 
     def stack_features(self, names):
         return np.array([self.columns[name] for name in names], dtype=np.float32).T

@@ -10,7 +10,13 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.decision.networks import draw_city, draw_live_nodes, draw_pilot, publish_stations
+from benchmarks.decision.networks import (
+    draw_city,
+    draw_live_nodes,
+    draw_pilot,
+    install_cheap_chips,
+    publish_stations,
+)
 from benchmarks.decision.noise import Source, generate_noise
 from benchmarks.decision.waveforms import pick_source
 from benchmarks.detection import fragments
@@ -33,6 +39,8 @@ BACKLOG_RANGE_S = (0.8, 8.0)
 _RECORDED_FAMILY_SHARES = {"real": 0.5, "inside": 0.25, "deep": 0.1, "outside": 0.15}
 _FRAGMENT_SEED_INTERVAL = 5
 _PILOT_SHARE = 0.15
+_CHEAP_CHIP_NETWORK_SHARE = 0.65
+_CHIP_SCALED_NOISE_SHARE = 0.25
 _HINT_GROUP_COUNT = 101
 # Two overlapping ruptures need a run of the picker for nearly every node.
 _SEQUENCE_NODE_COUNT_MAX = 200
@@ -68,6 +76,16 @@ def generate_cases(split, seed):
     yield generator.generate_coda_case()
     if generator.format == "picker":
         yield from map(generator.generate_quake_case, ["real"] * 2)
+
+
+def generate_realistic_cases(split, seed):
+    """Yield cases whose ruptures have the sharp onsets of real records. Most networks have cheap chips."""
+    generator = _RealisticCaseGenerator(split, seed)
+    yield from map(generator.generate_noise_case, NOISE_FAMILIES)
+    yield from map(
+        generator.generate_quake_case,
+        ("quake", "weak", "with-noise", "impulsive", "impulsive", "real", "real"),
+    )
 
 
 def _generate_fragment_cases(seed):
@@ -140,7 +158,7 @@ class _CaseGenerator:
             family = rng.choice(
                 list(_RECORDED_FAMILY_SHARES), p=list(_RECORDED_FAMILY_SHARES.values())
             ).item()
-        if family in _RECORDED_FAMILY_SHARES:
+        if family in (*_RECORDED_FAMILY_SHARES, "impulsive"):
             case = generate_quake_case(family, self._split, rng.integers(2**32), self._city, duration_s=15)
             family = family if case.quakes[0].quake.magnitude >= 4 else "weak"
             picks, p_times = case.picks, case.quakes[0].p_times
@@ -260,3 +278,21 @@ class _CaseGenerator:
             return [ReceivedPick(item.arrival_time, sequence, item) for _, sequence, item in picks]
         delay_s = self._rng.uniform(-0.08, 0.2) if self._rng.random() < 0.25 else 0.0
         return [ReceivedPick(time + delay_s, sequence, item) for time, sequence, item in picks]
+
+
+class _RealisticCaseGenerator(_CaseGenerator):
+    """The picker decides which noise triggers a cheap chip.
+
+    The noise generator scales each source until it triggers its sensors, so most sources are drawn for the
+    quieter sensors that the chips replace.
+    """
+
+    def __init__(self, split, seed):
+        super().__init__(split, seed)
+        self.format, self._quiet_city = "picker", self._city
+        if self._rng.random() < _CHEAP_CHIP_NETWORK_SHARE:
+            self._city = install_cheap_chips(self._rng, self._city)
+
+    def _generate_noise_picks(self, family, start_time):
+        city = self._city if self._rng.random() < _CHIP_SCALED_NOISE_SHARE else self._quiet_city
+        return self._convert_sources(generate_noise(family, self._rng, city, start_time))

@@ -4,8 +4,9 @@ The loss is a cross-entropy that counts decisions. A case of noise counts once, 
 candidates, and the candidates of a quake count until an earlier one would have alerted. Batches prefer the
 candidates with a high loss, and are reweighted to stay unbiased.
 
-With `--initial`, the fit continues from those weights. A penalty keeps their outputs for the families outside
-`benchmarks.decision.overlaps`, and so stands in for the many cases to which they were fitted.
+With `--initial`, the fit continues from those weights. A penalty keeps their outputs for the cases of each
+`--anchor` file, and so stands in for the many cases to which they were fitted. With `--coda`, it uses
+only the candidates in a coda, and adds the features of that coda.
 """
 
 import json
@@ -23,12 +24,11 @@ import typer
 
 from benchmarks.decision.candidates import (
     NOISE_LOG_WEIGHT,
-    OVERLAP_FAMILIES,
     label_candidates,
     load_candidates,
 )
 from quakemesh.seismology.classification.decision_rule import NOISE_CLASSES
-from quakemesh.seismology.classification.model import load_model
+from quakemesh.seismology.classification.model import CODA_FEATURE_NAME, load_model
 
 # A penalty keeps the log odds from falling with the first group of features, or rising with the second.
 INCREASING_FEATURES = ("evidence", "source_prior", "outside_", "order", "amplitude", "growth", "persistence")
@@ -47,7 +47,6 @@ MONOTONICITY_BATCH_SIZE = 192
 LATE_QUAKE_WEIGHT_MIN = 0.05
 ALERT_ODDS = 30.0
 CONTINUED_LEARNING_RATE = 0.001
-ANCHOR_WEIGHT = 1.0
 
 
 def compute_outputs(layers, inputs):
@@ -68,7 +67,7 @@ def compute_losses(layers, inputs, classes):
     return optax.sigmoid_binary_cross_entropy(log_odds, classes == 0)
 
 
-def compute_objective(layers, weights, steps, inputs, classes, anchors, is_anchored):
+def compute_objective(layers, weights, steps, inputs, classes, anchors, anchor_weights):
     """Each of `steps` changes one feature of a candidate in a way that cannot make a quake less likely."""
     drops = compute_log_odds(layers, inputs)[: len(steps)] - compute_log_odds(
         layers, inputs[: len(steps)] + steps
@@ -79,7 +78,7 @@ def compute_objective(layers, weights, steps, inputs, classes, anchors, is_ancho
         compute_losses(layers, inputs, classes) @ weights
         + NOISE_CLASS_WEIGHT * class_losses.mean()
         + MONOTONICITY_WEIGHT * jax.nn.relu(drops).mean()
-        + ANCHOR_WEIGHT * (optax.huber_loss(outputs, anchors) * is_anchored[:, None]).mean()
+        + (optax.huber_loss(outputs, anchors) * anchor_weights[:, None]).mean()
     )
 
 
@@ -96,9 +95,10 @@ def compute_decision_weights(labels, losses):
     )
 
 
-def fit_network(inputs, signs, labels, is_anchored, seed, initial_layers):
+def fit_network(inputs, signs, labels, anchor_weights, round_count, seed, initial_layers):
     rng, sizes = np.random.default_rng(seed), (len(signs), *HIDDEN_SIZES, len(NOISE_CLASSES))
     means, deviations = inputs.mean(axis=0, dtype=float), inputs.std(axis=0, dtype=float)
+    deviations[deviations == 0] = 1.0
     if initial_layers:
         (*matrix, bias), *layers = initial_layers
         layers.insert(0, np.vstack([matrix * deviations[:, None], bias + means @ matrix]))
@@ -106,18 +106,18 @@ def fit_network(inputs, signs, labels, is_anchored, seed, initial_layers):
         layers = [rng.normal(0, 0.5 / rows**0.5, (rows + 1, columns)) for rows, columns in pairwise(sizes)]
     layers = list(map(jnp.array, layers))
     learning_rate = CONTINUED_LEARNING_RATE if initial_layers else LEARNING_RATE
-    schedule = optax.cosine_decay_schedule(learning_rate, ROUND_COUNT * STEPS_PER_ROUND)
+    schedule = optax.cosine_decay_schedule(learning_rate, round_count * STEPS_PER_ROUND)
     optimizer = optax.chain(optax.clip_by_global_norm(1.0), optax.adamw(schedule, weight_decay=WEIGHT_DECAY))
     state = optimizer.init(layers)
     columns = ((inputs - means) / deviations).astype(np.float32, order="C"), labels.classes
-    anchors = np.array(compute_outputs(layers, columns[0])), is_anchored
+    anchors = np.array(compute_outputs(layers, columns[0])), anchor_weights
 
     @jax.jit
     def take_step(layers, state, *batch):
         updates, state = optimizer.update(jax.grad(compute_objective)(layers, *batch), state, layers)
         return optax.apply_updates(layers, updates), state
 
-    for round_index in range(ROUND_COUNT):
+    for round_index in range(round_count):
         chunks = (
             [column[start : start + 8192] for column in columns] for start in range(0, len(inputs), 8192)
         )
@@ -148,10 +148,24 @@ def main(
     output: Annotated[Path, typer.Option()],
     initial: Path | None = None,
     offset: float = 0.0,
+    anchor: list[Path] | None = None,
+    anchor_weight: float = 1.0,
+    other_anchor_weight: float = 0.0,
+    shift: float = 0.0,
+    coda: bool = False,
+    rounds: int = ROUND_COUNT,
 ):
-    """`offset` is the one that `benchmarks.decision.calibrate` added to `initial`. The output keeps it."""
-    candidates = load_candidates(paths)
-    names, features = candidates.feature_names, candidates.stack_features(candidates.feature_names)
+    """`offset` is the one that `benchmarks.decision.calibrate` added to `initial`. The output keeps it.
+
+    `other_anchor_weight` applies the penalty to the cases of `paths` too, which limits overfitting to few.
+    `shift` is added to the log odds, to trade missed quakes for false alerts.
+    """
+    candidates = load_candidates([*paths, *(anchor or ())])
+    case_count = sum(len(np.load(path)["cases"]) for path in paths)
+    if coda:
+        candidates = candidates.select_rows(candidates.columns[CODA_FEATURE_NAME] > 0)
+    names = [name for name in candidates.feature_names if coda or not name.startswith("earlier_")]
+    features = candidates.stack_features(names)
     limits, initial_networks = (
         np.quantile(features, (0.0001, 0.9999), axis=0).round(2),
         [None] * NETWORK_COUNT,
@@ -162,15 +176,15 @@ def main(
             raise typer.BadParameter(f"the recorded features must begin with those of {initial}")
         limits[:, : len(model.feature_names)] = model.limits
         initial_networks = split_networks(model, len(names), offset)
-    is_anchored = ~np.isin(candidates.cases.family, OVERLAP_FAMILIES)[candidates.case_indexes] & bool(initial)
+    anchor_weights = np.where(candidates.case_indexes < case_count, other_anchor_weight, anchor_weight)
     lowest, highest = limits
     inputs = (2 * (features - lowest) / (highest - lowest) - 1).clip(-1, 1)
     signs = [name.startswith(INCREASING_FEATURES) - name.startswith(DECREASING_FEATURES) for name in names]
     with ThreadPoolExecutor() as executor:
-        fit = partial(fit_network, inputs, signs, label_candidates(candidates), is_anchored)
+        fit = partial(fit_network, inputs, signs, label_candidates(candidates), anchor_weights, rounds)
         networks = executor.map(fit, range(NETWORK_COUNT), initial_networks)
     layers = [np.array(layer, dtype=float) for layer in zip(*networks, strict=True)]
-    layers[-1][:, -1] += offset
+    layers[-1][:, -1] += offset + shift
     fields = {
         "limits": dict(zip(names, limits.T.tolist(), strict=True)),
         "layers": [layer.round(3).tolist() for layer in layers],

@@ -20,6 +20,8 @@ _NODE_COUNT_LIMITS = (30, 1200, 38_000)
 _DISTRICT_NODE_COUNT_RANGE = (1200, 2500)
 _NODES_PER_KM2_RANGE = (0.008, 100.0)
 _AREA_KM2_MAX = 30_000.0
+# The horizontal and the vertical noise of an ADXL345 at 100 Hz. An MPU-6050 lies between them.
+_CHIP_NOISE_RANGE_M_S2 = (0.029, 0.042)
 
 
 def draw_city(rng):
@@ -39,6 +41,14 @@ def draw_pilot(rng):
     """Return a group of homes that fits in one noise footprint, or barely exceeds it."""
     node_count, area_km2 = round(draw_log_uniform(rng, 5, 80)), draw_log_uniform(rng, 0.2, 5.0)
     return generate_city_in_area(node_count, area_km2, int(rng.integers(2**32)), rng.uniform(0.0, 0.2))
+
+
+def install_cheap_chips(rng, city):
+    """Return `city` with the noise of an ADXL345 at all nodes, or at a random share of them."""
+    is_chip = rng.random(len(city.stations)) < rng.choice([1.0, rng.uniform(0.3, 1.0)])
+    return replace(
+        city, sensor_noise=np.where(is_chip, rng.uniform(*_CHIP_NOISE_RANGE_M_S2), city.sensor_noise)
+    )
 
 
 def draw_live_nodes(rng, city):

@@ -28,3 +28,7 @@ def test_first_quake_does_not_absorb_a_diffuse_second_one():
 
 def test_aftershock_in_the_coda_of_a_large_quake_gets_its_own_id_in_time():
     assert identity.run_seed("aftershock", (8, 80), 7_700_012)[1] == [(0, "due"), (1, "due")]
+
+
+def test_second_quake_3_s_after_the_first_in_a_city_gets_its_own_id_in_time():
+    assert identity.run_seed("pair", (300, 3000), 7_800_008)[1] == [(0, "due"), (1, "due")]

@@ -100,7 +100,6 @@ def test_s_wave_of_a_quake_280_km_from_a_small_network_gets_no_second_id():
     [
         ("aftershock", (8, 40), 8_200_012),
         ("pair", (8, 40), 8_200_014),
-        ("pair", (300, 3000), 7_800_008),
     ],
 )
 def test_second_quake_in_a_coda_gets_its_own_id_in_time(family, node_counts, seed):
