@@ -128,7 +128,7 @@ class Reporter:
             route.publish(pick.sequence, report, self._clock.get_remaining_life_s(pick.arrival_time))
             route.recheck_suspects()
         else:
-            route.send(report, replica_count)
+            route.send_latest(pick.sequence, report, replica_count)
         # A dense cell's nodes all pick at once, and their pings would double the aggregators' load. There,
         # the acknowledged updates are enough to detect a failure.
         if not report.duration_s and not self._member.is_cell_dense:

@@ -30,6 +30,8 @@ _COMMITTEE_TARGET_COUNT = 10
 # An aggregator is monitored by a whole cell.
 _MONITOR_INTERVALS_S = {Role.AGGREGATOR: 0.15, Role.ASSOCIATOR: 0.1, Role.COMMITTEE: 0.1}
 _MONITOR_DURATION_S = 1.5
+# Less than the interval of a picker that keeps up with its sensor.
+_BURST_S = 0.03
 _BUSY_PROBE_RATIO = 2
 _HEARTBEAT_GAP_S_MAX = 0.95 * IDLE_TIMEOUT_S
 _PUBLICATION_COUNT_MAX = 32
@@ -70,7 +72,9 @@ class Route(Candidates):
         self._events = events
         self._publications: dict[Hashable, _Publication] = {}
         self._search_time: float | None = None
-        self._monitor_end_time = self._heartbeat_time = -math.inf
+        self._held_messages: dict[Hashable, tuple[Message, int | None]] = {}
+        self._burst_timer = scheduler.create_timer(self._send_held_messages)
+        self._monitor_end_time = self._flush_time = self._heartbeat_time = -math.inf
         self._pacing_timer = scheduler.create_timer(self.update_targets)
         self._monitor_timer = scheduler.create_timer(self._monitor_replicas)
         self.is_settled = True
@@ -113,6 +117,21 @@ class Route(Candidates):
         """Send `message` without acknowledgement to all replicas, or to the first `replica_count`."""
         for replica in self.get_replicas()[:replica_count]:
             self._channel.send(replica, message)
+
+    def send_latest(self, key: Hashable, message: Message, replica_count: int | None = None) -> None:
+        """Like `send`, but of a burst for one `key`, only the first and the last message are sent."""
+        _, held_count = self._held_messages.pop(key, (None, replica_count))
+        count = None if held_count is None or replica_count is None else max(held_count, replica_count)
+        self._held_messages[key] = message, count
+        if self._clock.monotonic - self._flush_time >= _BURST_S:
+            self._send_held_messages()
+        else:
+            self._burst_timer.start(self._flush_time + _BURST_S - self._clock.monotonic)
+
+    def _send_held_messages(self) -> None:
+        self._flush_time = self._clock.monotonic
+        while self._held_messages:
+            self.send(*self._held_messages.popitem()[1])
 
     def publish(
         self,
