@@ -18,13 +18,15 @@ from support.protocol.signing import sign_certificate
 class Cell(ScriptedCluster):
     """One cell, whose aggregators get each version from a gateway."""
 
-    def __init__(self, thresholds=()):
+    def __init__(self, thresholds=(), offline_count=0):
         super().__init__(60, quakes=(), node_count=30, links=replace(LINKS, loss=0))
         self.aggregators = self.list_holders("aggregator")
         assert len(self.aggregators) == REPLICA_COUNT
         self.run_until(0)
         for node, threshold in zip(self.ordinary_nodes, thresholds, strict=False):
             self.get_node(node).set_alarm_intensity(threshold)
+        for _ in range(offline_count):
+            self.hosts[self.ordinary_nodes.pop()].kill()
         self.run_until(11)
         self._sender, self._signers = Impostor(self, self.gateways[0]), Signers(self)
         self._first_alert = self._signers.forge_alert()
@@ -131,3 +133,11 @@ def test_heartbeat_of_a_member_that_lacks_only_refinements_starts_no_repair():
     cell.hosts[node].apply_input(lambda mesh_node, now: mesh_node.set_sensing(False, now))
     cell.run_for(0.5)
     assert (counters["sent.Heartbeat"] - heartbeat_count, counters["sent.Inventory"]) == (REPLICA_COUNT, 0)
+
+
+def test_member_that_never_sent_its_threshold_and_is_offline_makes_no_refinement_urgent():
+    cell = Cell(offline_count=1)
+    cell.announce_version(1, 5.0, duration_s=1.0)
+    datagrams = cell.record_datagrams(cell.aggregators[0])
+    cell.announce_version(2, 5.5, duration_s=0.5)
+    assert "Announcement" not in {item.message_type for item in datagrams}

@@ -28,6 +28,7 @@ from quakemesh.protocol.messages import Heartbeat, Role
 from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.protocol.versions import get_revision
 from quakemesh.seismology.alarm_coverage import AlarmCoverage
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
 # In a large network, a refinement waits for this multiple of the time since the event's first version.
 _HOLD_AGE_RATIO = 3.0
@@ -58,7 +59,7 @@ class CellRelay:
         self._member = member
         self._clock = scheduler.clock
         self._channel = channel
-        self._health = detector.health
+        self._detector = detector
         self._table = events
         self._routes = routes
         self._events: FIFOCache[str, _Event] = FIFOCache(EVENT_COUNT_MAX)
@@ -125,7 +126,9 @@ class CellRelay:
 
     def _select_urgent_members(self, entry: TableEntry) -> list[int]:
         members = self._member.cell_members
-        known = self._thresholds | {self._member.node_index: self._member.alarm_intensity}
+        # A member that has been offline all along must not make every version urgent.
+        known = dict.fromkeys(self._detector.suspects.intersection(members), DEFAULT_ALARM_INTENSITY)
+        known |= self._thresholds | {self._member.node_index: self._member.alarm_intensity}
         thresholds = np.array([known.get(peer, np.nan) for peer in members])
         return list(compress(members, self._urgency.mark_members(entry, members, thresholds).tolist()))
 
@@ -140,7 +143,7 @@ class CellRelay:
         announce_entry(self._channel, members[start:] + members[:start], Role.MEMBER, entry)
 
     def _send_refinements(self, can_wait: bool = True) -> None:
-        is_network_small, is_congested = self._member.is_network_small, self._health.is_congested
+        is_network_small, is_congested = self._member.is_network_small, self._detector.health.is_congested
         queue_s = self._channel.uplink.total_queue_s
         if can_wait and (is_congested or queue_s > IDLE_QUEUE_S_MAX) and self._has_live_alert():
             self._refinement_timer.start(_HOLD_S_MIN if is_congested else queue_s)
