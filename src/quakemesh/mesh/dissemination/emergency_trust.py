@@ -21,6 +21,8 @@ _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.5
 _EXCHANGE_INTERVAL_S = 0.5
 _ANSWER_WAIT_S = 0.9
+_OFFER_INTERVAL_S = 1.0
+_OFFER_COUNT = 6
 
 
 class EmergencyTrust:
@@ -55,7 +57,9 @@ class EmergencyTrust:
         self._review_timer = scheduler.create_timer(self._review_relayed_entries)
         self._consult_timer = scheduler.create_timer(self._consult_for_unconfirmed_entries)
         self._notices = TrustNotices(member, scheduler.clock, channel, detector, routes)
-        deliverer.on_trusted = self._notices.send_notices
+        self._offer_timer = scheduler.create_timer(self._offer_to_absent_member)
+        self._remaining_offer_count = 0
+        deliverer.on_trusted = self._handle_trusted_entry
 
     def handle_notice(self, sender: int, notice: TrustNotice) -> None:
         self._notices.add_notice(sender, notice.event_id)
@@ -109,6 +113,32 @@ class EmergencyTrust:
             map(self._deliverer.has_delivered, alert.related_event_ids)
         ):
             self._quorum.request_results(_PROBE_AGE_S_MAX)
+
+    def _handle_trusted_entry(self, entry: TableEntry) -> None:
+        self._notices.send_notices(entry)
+        if entry.is_first_delivery and entry.can_start_warning(self._clock):
+            self._remaining_offer_count = _OFFER_COUNT
+            self._offer_timer.start(self._add_jitter(_OFFER_INTERVAL_S * self._detector.health.slowdown))
+
+    def _offer_to_absent_member(self) -> None:
+        """A member that has trusted others' word may be the only one that reaches the majority.
+
+        The signers are busy, and have the certificate. Any other member answers the digest with an inventory.
+        """
+        epochs = [
+            entry.certificate.epoch
+            for entry in self._events
+            if entry.is_emergency and entry.can_start_warning(self._clock)
+        ]
+        committee = self._member.chain.current
+        absent = [peer for peer in committee.members if all(peer not in epoch.members for epoch in epochs)]
+        if not epochs or len(absent) < committee.majority or self._quorum.is_majority_missing():
+            return
+        self._remaining_offer_count -= 1
+        if self._remaining_offer_count:
+            self._offer_timer.start(self._add_jitter(_OFFER_INTERVAL_S * self._detector.health.slowdown))
+        peer = absent[(self._member.node_index + self._remaining_offer_count) % len(absent)]
+        self._channel.send(peer, self._member.build_heartbeat(self._events.digest, Role.MEMBER))
 
     def _is_vouched(self, entry: TableEntry) -> bool:
         """The votes of witnesses replace a whole timeout, or one notice to a lower tier."""
