@@ -120,15 +120,15 @@ async def _read_command(config: StdinConfig, command: Sequence[str]) -> BlockStr
     decoder = LineDecoder(config)
     # With a pipe of asyncio's own, the process would not count as ended while a descendant holds that pipe.
     read_descriptor, write_descriptor = os.pipe()
-    with io.FileIO(read_descriptor), _watch_descriptor(read_descriptor) as read_input:
+    with io.FileIO(read_descriptor), _watch_descriptor(read_descriptor, _COMMAND_TIMEOUT_S) as read_input:
         with io.FileIO(write_descriptor, "w"):
             process = await asyncio.create_subprocess_exec(
                 *command, stdin=subprocess.DEVNULL, stdout=write_descriptor, start_new_session=True
             )
         try:
             while True:
-                async with asyncio.timeout(_COMMAND_TIMEOUT_S):
-                    if not (data := await read_input()):
+                if not (data := await read_input()):
+                    async with asyncio.timeout(_COMMAND_TIMEOUT_S):
                         raise ChildProcessError(f"exit status {await process.wait()}")
                 for block in decoder.decode_blocks(data, time.time()):
                     yield block
@@ -147,14 +147,21 @@ def _kill_session(session_id: int) -> None:
 
 
 @contextlib.contextmanager
-def _watch_descriptor(file_descriptor: int) -> Iterator[Callable[[], Awaitable[bytes]]]:
-    """Yield a function that returns the next bytes of `file_descriptor`, which are empty at its end."""
+def _watch_descriptor(
+    file_descriptor: int, timeout_s: float | None = None
+) -> Iterator[Callable[[], Awaitable[bytes]]]:
+    """Yield a function that returns the next bytes of `file_descriptor`, which are empty at its end.
+
+    It raises TimeoutError after `timeout_s`. One timer serves all reads, of which there can be 100 a second.
+    """
     loop = asyncio.get_running_loop()
     result: asyncio.Future[bytes] = loop.create_future()
     result.cancel()
+    request_time = loop.time()
 
     def request_bytes() -> asyncio.Future[bytes]:
-        nonlocal result
+        nonlocal result, request_time
+        request_time = loop.time()
         return (result := loop.create_future())
 
     def read_pipe() -> None:
@@ -165,6 +172,12 @@ def _watch_descriptor(file_descriptor: int) -> Iterator[Callable[[], Awaitable[b
             except OSError as error:
                 result.set_exception(error)
 
+    async def enforce_timeout(timeout_s: float) -> None:
+        while True:
+            await asyncio.sleep(timeout_s if result.done() else request_time + timeout_s - loop.time())
+            if not result.done() and loop.time() >= request_time + timeout_s:
+                result.set_exception(TimeoutError())
+
     try:
         loop.add_reader(file_descriptor, read_pipe)
     except OSError:
@@ -173,9 +186,12 @@ def _watch_descriptor(file_descriptor: int) -> Iterator[Callable[[], Awaitable[b
         return
     # uvloop has made the descriptor non-blocking, and a terminal shares that flag with the log and the shell.
     os.set_blocking(file_descriptor, True)
+    watchdog = None if timeout_s is None else loop.create_task(enforce_timeout(timeout_s))
     try:
         yield request_bytes
     finally:
+        if watchdog is not None:
+            watchdog.cancel()
         loop.remove_reader(file_descriptor)
 
 
