@@ -1,0 +1,127 @@
+# A node's CPU time in a quake
+
+## Problem
+
+With 3,000 nodes and 100,000 subscribers on 32 cores, every run of three large quakes had late warnings, and the median pick left 1 to 2 s after its
+samples. It was not known how much of that was the product and how much the stand-in.
+
+## Method
+
+The *scaled run* has the same load per core: 470 nodes on 219 km², 15,600 TLS subscribers, 50 nodes to a process, on 5 cores. It is harsher than the
+full run, because the P wave crosses the small city in under 2 s, and eight upper role holders share five cores. Each process sampled its own stack every 4 ms
+of CPU time, and `perf` gave the shares of the kernel and the libraries.
+
+The host's speed varied twofold within minutes, so runs in sequence could not resolve 10%. A calibration loop did not help, since each core varied by itself.
+What worked was to run the versions **at the same time** on the same cores, or to alternate them in one process. Five whole simulations at once failed too: their
+15 associators saturated the cores.
+
+## Where the time went
+
+The first 4 s of an M6.5 at `35d4933`, of 20 core-seconds:
+
+| Processes | Core-seconds | ms for each member | Idle, ms/s |
+|---|--:|--:|--:|
+| Ordinary nodes (415) | 5.1 | 12, of about 20 that they needed | 1.4 |
+| Chained gateways and subscribers | 4.6 | | |
+| Aggregators (47) | 3.7 | 80 | 4.8 |
+| Associators (3) | 2.1 | 695 | 64 |
+| Committee (5) | 1.1 | 216 | 28 |
+| Catalog, mesh gateways, supervisor | 0.7 | | |
+
+| An ordinary node's main thread | Share |
+|---|--:|
+| Receiving: the alert's versions, and acknowledgements | 27% |
+| The picker, with the artifact filter and the levels | 20% |
+| **The stand-in's synthesis, and its second picker** | 17% |
+| The stand-in's links, tracer, clocks and alarm record | 14% |
+| Signing and sending picks and updates | 4% |
+| Waveform buffer, save schedule, sensor monitor | 4% |
+| Mesh timers, the endpoint and the rest | 14% |
+
+The suspects that proved small: worker threads with SQLite and `fsync` took 0.4 to 1.6 ms, the kernel 1.2 ms, garbage collection 0.4 ms, and Ed25519 0.3 ms.
+There were 12 to 37 page faults for each node. Python bytecode on cold caches is three quarters of the time, and no function has over 9%.
+The 50 nodes of a process share the caches of verified signatures, so a real node pays 0.17 ms more for each version, by calculation.
+
+## Changes to the product
+
+The picker alone, with the versions alternating in one process, on 80 records of an M6.5. The figures are µs for each second of samples: quiet / first 4 s / coda.
+
+| | Blocks of 2 samples | Blocks of 25 |
+|---|---|---|
+| 07bd3b8 | 219 / 537 / 800 | 67 / 338 / 562 |
+| `35d4933` | 237 / 732 / 934 | 69 / 515 / 671 |
+| Now | 141 / 435 / 542 | 56 / 318 / 421 |
+
+All 5,637 outputs of 240 streams are identical to the bit, at five sample rates, with glitches, gaps, tones and sirens. The gain came from doing nothing at the end of
+a block without a deadline, from not measuring a level that is at its maximum, and from fewer NumPy calls in the whitening fit.
+
+Real `quakemesh node` processes that read 50 blocks a second from standard input, three of each version at the same time, with the mesh's timers off. In ms/s:
+
+| Each row includes the earlier ones | Quiet | First 4 s | Coda |
+|---|--:|--:|--:|
+| `35d4933` | 19.5 | 20.4 | 16.5 |
+| The picker, a waveform buffer that converts 10 s at a time, and one reading of the clock | 16.8 | 16.8 | 14.0 |
+| Only the picker sees a block at once; the monitor and the buffer take 0.25 s together | 14.9 | 15.2 | 12.6 |
+| One loop in the line decoder | 13.5 | 13.8 | 11.0 |
+| The reader's callback reads the pipe itself | 12.6 | 13.3 | 10.3 |
+| Limit: a bare event loop that only reads the pipe | 2.8 | 2.5 | 2.1 |
+
+A block costs about 45 µs in a tight loop, and 250 to 400 µs after a wake-up. The time therefore follows the amount of code that runs, and not the number of samples.
+
+These changes were not timed by themselves, because they move work rather than remove it:
+
+- A full garbage collection took 20 ms, which is 0.2 s on a small board, and could fall into a warning. The imported modules are now frozen.
+- The log lines of a warning's updates, the periodic activity record, and the end and upload of an earlier recording wait for the warning's first 4 s.
+  A kill in that time loses those log lines. The pick's commit and the saves of strong shaking do not wait.
+
+## Changes to the stand-in
+
+| Change | Gain |
+|---|---|
+| On one host, synthesize the whole scenario before its start, instead of 30 s at a time | The 17% above. Idle, 1.65 to 1.02 ms/s; in 14 s of a quake, 45 to 39 ms (one simultaneous run). |
+| Plain clocks unless a board is slow | Under 2%, by the profile |
+| A shared process gets the sum of its members' scheduling weights | The next table |
+
+The priorities had been chosen with one node in each process. A process of 50 nodes got the weight of one, so packing cut the nodes' share fifty-fold. In the first 2 s, the
+other roles alone could fill the cores, and no saving in an ordinary node could help. First P to the alarm in scaled runs of four seeds, alternating, in seconds:
+
+| Ordinary nodes, aggregators | p50 | p99 | Pick after its samples, p90 | Nodes warned over 2 s late |
+|---|---|---|---|---|
+| Idle policy, nice 19 | 1.94, 2.09, 2.12, 1.72 | 2.89, 2.48, 2.67, 2.18 | 1.25, 1.09, 1.46, 0.66 | 0, 1, 5, 0 |
+| **Both nice 9, about the sum of the weights** | 1.83, 1.66, 1.87, 1.35 | 2.25, 2.10, 2.58, 1.50 | 0.69, 0.34, 1.05, 0.11 | None |
+| Nice 9, nice 4 | 2.03, 1.68, 1.60, 2.01 | 2.89, 2.03, 1.83, 2.31 | 1.78, 0.30, 0.44, 0.51 | 56, 0, 0, 0 |
+
+Earlier commits lack this change, so a comparison with them on packed processes overstates the product's gain.
+
+## The result, and the limit
+
+**An ordinary node's cost was not halved.** In simultaneous runs of 130 nodes, its time in a quake's first 14 s fell from 59.2 to 48.9 ms through the synthesis, the picker, the block path and the clocks.
+In another, the picker alone took it from 59.8 to 56.0, and the block path with the clocks to 53.3.
+
+| The first 4 s, with warm caches | ms |
+|---|--:|
+| 400 samples through the STA/LTA, and one confirmed pick | 0.5 |
+| One signature, five verified picks and three votes on each of three versions | 0.9 |
+| 30 datagrams at 15 µs for the system call, the tag and the decoding | 0.5 |
+| One synced commit | 0.4 |
+| **Limit** | **2.3** |
+| Measured in the stand-in, on cold caches | 13 to 15 |
+
+The rest is spread thinly over the mesh, the picker and the runtime. It would take fewer inputs, or compiled code, to remove much of it.
+
+| Considered | Why not |
+|---|---|
+| Give nodes their precomputed picks | The stand-in would omit the product's picker. |
+| Fit the whitening filter less often | It changes the picks of aftershocks. |
+| Keep the file of fresh picks open | It saves two system calls, and the simulated disk's faults would miss it. |
+
+## The virtual simulator's costs
+
+The model omitted the picker, the pick log and the alarm policy. Measured with warm caches, those are 680 µs for a second of shaking, 660 µs for a pick and 53 µs for a version.
+An evaluation of the detector had grown from 1,380 to 1,830 µs. The other costs were measured 0 to 70% below their constants, and were left, since caches are cold in a real run.
+
+## Checking a whole city
+
+The true shaking and the peaks of five quakes at 38,000 nodes took 118 s, and now 19 s on four cores, with identical values. Stopping at the last level and skipping weak parts gained a
+factor of 1.75, and the cores the rest. A profile of `quakemesh check` showed two larger items: a pass over all picks at the end of every Wi-Fi dropout (39%), and the
+13 million rows of `alarms.csv` (25%). The whole check now takes 130 s on five cores, and writes identical files.
