@@ -16,7 +16,12 @@ import typer
 from benchmarks.decision.overlaps import CaseSet, generate_case_set
 from benchmarks.decision.runner import find_qualification, iterate_evaluations
 from benchmarks.decision.waveforms import load_noise_records
-from benchmarks.detection.common import EVALUATION_INTERVAL_S, format_percentiles, map_seeds
+from benchmarks.detection.common import (
+    EVALUATION_INTERVAL_S,
+    format_percentiles,
+    map_seeds,
+    measure_alarmed_share,
+)
 from quakemesh.seismology.settings import DetectorSettings
 
 FIRST_TEST_SEED = 1_000_000
@@ -29,7 +34,10 @@ app = typer.Typer(help=__doc__)
 
 
 class Outcome(NamedTuple):
-    """`latency_s` is from the qualifying pick of a quake or the start of noise, and None without an alert."""
+    """`latency_s` is from the qualifying pick of a quake or the start of noise, and None without an alert.
+
+    `is_false_alarm` means that the alert of noise without any quake would sound at some node.
+    """
 
     seed: int
     family: str
@@ -37,6 +45,7 @@ class Outcome(NamedTuple):
     live_count: int
     is_noise: bool
     latency_s: float | None
+    is_false_alarm: bool = False
 
 
 def find_alert_time(case, settings):
@@ -57,8 +66,11 @@ def run_seed(settings, case_set, seed):
         start_time, is_due = (case.start_time, False) if is_noise else find_qualification(case)
         if (is_noise or (is_due and not case.backlog_s)) and (time := find_alert_time(case, settings)):
             latency_s = float(time - start_time) if time < math.inf else None
+            is_false = is_noise and latency_s is not None and not case.follows_quake
+            is_alarm = is_false and measure_alarmed_share(case.stations, case.picks, case.is_live) > 0
+            live_count = int(case.is_live.sum())
             outcomes.append(
-                Outcome(seed, case.family, case.format, int(case.is_live.sum()), is_noise, latency_s)
+                Outcome(seed, case.family, case.format, live_count, is_noise, latency_s, is_alarm)
             )
     return outcomes
 
@@ -90,6 +102,7 @@ def describe_outcomes(outcomes):
         np.count_nonzero(~(latencies_s <= DEADLINE_S)),
         np.count_nonzero(np.isnan(latencies_s)),
         f"{false_counts.total()} of {len(noise)}",
+        sum(item.is_false_alarm for item in noise),
         dict(false_counts.most_common(3)),
     )
 
@@ -107,7 +120,7 @@ def print_report(paths: list[Path]):
             groups[
                 "live nodes from", kind, LIVE_COUNT_EDGES[bisect(LIVE_COUNT_EDGES, item.live_count) - 1]
             ].append(item)
-    print("group | quakes | p50/p90 s | late or never | never | false alerts | their main causes")
+    print("group | quakes | p50/p90 s | late or never | never | false alerts | alarms | their main causes")
     for key, outcomes in sorted(groups.items()):
         print(" ".join(map(str, key)), *describe_outcomes(outcomes), sep=" | ")
 
