@@ -38,14 +38,14 @@ def draw_bursts_ahead(city, p_times, seed):
     return bursts[:BURST_COUNT_MAX]
 
 
-def find_first_alert(stations, picks, is_live):
+def list_alerts(stations, picks, is_live):
     liveness = [LivenessChange(0.0, node, False) for node in np.flatnonzero(~is_live).tolist()]
     live_picks = [pick for pick in picks if is_live[pick.observation.node_index]]
-    return next(Replay(stations).process_picks(live_picks, liveness), None)
+    return list(Replay(stations).process_picks(live_picks, liveness))
 
 
 def run_seed(seed):
-    """Return the counts of true and of false picks in the first alert of each burst and fragment."""
+    """Return for each burst and fragment the true and false picks of the first alert, and the event IDs."""
     node_count, layout, district_size_max = NETWORKS[seed % len(NETWORKS)]
     city, counts = build_city(node_count, layout, seed), []
     stations, quake = StationTable.from_stations(city.stations), draw_quake(city, seed, EVENT_TIME)
@@ -57,11 +57,12 @@ def run_seed(seed):
         picks = [pick for pick in trial.quake_picks if pick.observation.node_index not in burst.node_indexes]
         picks = sort_picks(picks + pick_sequence(city, [quake], seed, SHAKING_S, burst))
         for is_live in draw_fragments(trial, (seed, index)):
-            if alert := find_first_alert(stations, picks, is_live):
+            if alerts := list_alerts(stations, picks, is_live):
+                alert, id_count = alerts[0], len({item.event_id for item in alerts})
                 true_count = sum(
                     pick.arrival_time > earliest_times[pick.node_index] for pick in alert.evidence
                 )
-                counts.append((int(true_count), int(len(alert.evidence) - true_count)))
+                counts.append((int(true_count), int(len(alert.evidence) - true_count), id_count))
     return counts
 
 
@@ -69,8 +70,8 @@ def main(first_seed: int = FIRST_SEED, seeds: int = 700, workers: int = 2):
     results = map_seeds(run_seed, (), first_seed, seeds, workers).values()
     rows = [row for counts in results for row in counts]
     print(f"{len(rows)} alerts")
-    for name, counts in zip(("true", "false"), zip(*rows, strict=True), strict=True):
-        print(f"alerts by their count of {name} picks: {dict(sorted(Counter(counts).items()))}")
+    for name, counts in zip(("true picks", "false picks", "event IDs"), zip(*rows, strict=True), strict=True):
+        print(f"alerts by their count of {name}: {dict(sorted(Counter(counts).items()))}")
 
 
 if __name__ == "__main__":
