@@ -15,5 +15,5 @@ scattering pulse of about 0.5 s. An *impulsive* rupture has no weak start, and t
 | | Impulsive | | 0.086 | 1.8 | 2.8 |
 
 The one fitted value, the direct share, is at its limit of 1. A gain of the P wave was fitted too, came out as 1, and was removed. On the test split the impulsive onsets are twice too strong,
-and the S wave is too weak. Late automatic P times may explain a part of the real values. The point source has no such variant, and no weights were fitted to the new family.
+and the S wave is too weak. Late automatic P times may explain a part of the real values. The point source has no such variant, and [weights that were fitted to the new family](realistic-refit.md) were not adopted.
 In `identity impulsive`, 50 new seeds with 10 to 100 nodes, all 42 due quakes got one ID in time.

@@ -23,7 +23,7 @@ medians of the time from the first P wave to the alert and of the last magnitude
 | All unfiltered MPU-6050 | 1, 2.87 s, 4.6 | 9, 1.98 s, 4.9 | 12, 1.39 s, 5.7 | 12, 1.44 s, 6.8 |
 
 The first run seemed to turn an M3.5 into an M6.2 on ADXL345s. The cause was the generator, which scales each burst of noise to 14 to 21 times the sensor's noise, so a bus shook
-a compact network at 0.6 m/s². The benchmark now has no bursts, and false alerts on such sensors remain unmeasured.
+a compact network at 0.6 m/s². The benchmark now has no bursts, and the [`realistic` cases](realistic-refit.md) measure false alerts on such sensors.
 
 The trigger for slowly growing shaking picked an ADXL345's own noise 6 times in 10 h. It now also requires 2.5 times the STA peak of the quietest 12 s, and picks none.
 

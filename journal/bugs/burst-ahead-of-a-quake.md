@@ -36,3 +36,17 @@ and 33 were late.
 Earlier, the fit was continued with about 8,000 such cases from summed waveforms. On 3,265 others, alerts on under three true picks went from 11 to
 10. With a weaker penalty on changed outputs they went to 7, but the live false alerts rose from 27 to 38 of 10,990.
 [A higher threshold](../decision-refit.md#fitting-the-thresholds) costs about one late alert for each false one that it avoids.
+
+## A burst among the picks
+
+A class with only the dangerous cases has bursts of at least three nodes, 0.5 to 2.2 s ahead of the P wave at their position, in networks of 80 to 400 nodes and their fragments. In four of the first five failures, the wave had reached
+another site *before* the burst began, so the burst was not "all picks but the last two". The wait now applies in any order. It also applies if the burst's frequency is above the typical 12 Hz, since that of two
+fresh triggers is noisy or unknown, as in seed 3084000052, which now passes.
+
+| Seeds | Alerts | Under three true picks: before, after | Late: before, after | Mean latency |
+|---|--:|---|---|--:|
+| Used for the change | 2,516 | 5, 1 | 0, 0 | +2.5 ms |
+| New | 4,785 | 10, 8 | 2, 2 | +2.0 ms |
+
+**The gain on new seeds is small.** Ignoring the frequency altogether gained nothing more, and cost another 2.6 ms. Of the eight, three are bursts of 30 nodes as in 87911, and three have a single true pick. A
+[continued fit](../realistic-refit.md) did not reduce such alerts either (23 and 25 among the `general` test cases).

@@ -68,3 +68,11 @@ Giving the quiet weights more say only trades those for noise. On 330 of these s
 
 `test_open_faults.py` has five second quakes that 934d247 handled better: `aftershock` 8200012 and 7700012, `pair` 8200014 and 7800008, and `sequence` 7700106.
 The coda weights refuse or delay four, with log odds 6 to 10 below the quiet ones. They confirm the last one sooner, as a diffuse wave, which the first quake absorbed until [a later repair](s-picks-hide-a-weak-quake.md).
+
+## Updates that never arrived
+
+In seed 86001134, most picks of two bursts still had no update after 1.5 s, and amplitudes of up to 3.5 m/s². In a coda the picker measures a trigger on the whitened signal, which amplifies an impact's high frequencies
+many times. Its updates have the lower, true peak. Associators ordered the records of a pick by their peak, so they kept the trigger and dropped each update. No replay could show that.
+
+Any update now outranks a trigger (`test_update_replaces_a_trigger_whose_whitened_peak_is_higher`). Ordering by duration alone would let one aggregator choose the agreed peak. The signed pick still has the
+inflated amplitude. With this and [a further fit](../realistic-refit.md#in-a-coda), seeds 86001134 and 86000246 pass. [The results](../../docs/detection-results.md#noise-in-a-coda) have the remaining rate.

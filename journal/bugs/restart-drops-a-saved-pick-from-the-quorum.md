@@ -14,7 +14,9 @@
   come, so a dense quake pays for almost no sync. The virtual simulator's reboot stands for a host without NTP. Tests: `tests/node/test_fresh_picks.py`.
 - **False alerts:** `python -m benchmarks.restarted_picks 330000 300` restarts 50 to 100% of the nodes just after a burst of noise or a quake's onset. Restored picks without
   their updates made 1 of 200 bursts alert (seed 330178), against none without them: the updates were what had refuted it. The latest update is now saved too, except in a
-  warning's first 4 s. On the same seeds, at a later commit, no burst alerts, and the checker finds 2 of 100 quakes missed, against 3 without saved picks. Those two, seeds 330072 and 330285, are not traced.
+  warning's first 4 s. On the same seeds, at a later commit, no burst alerts, and the checker finds 2 of 100 quakes missed, against 3 without saved picks. In both, the kill
+  destroyed the evidence. In seed 330072, 100 nodes within one footprint are killed 0.18 s into an M3.8, so only 11 of 89 sites pick and none measures the shaking: a bus gives the same input. In 330285, the
+  model confirms nine picks that have no quorum within 15 km. The checker's quorum adds to three of them the S pick of a restarted node, 2.2 s after their P wave, which belongs to no wave that the detector could cite.
 - **Test:** `test_pick_saved_before_a_restart_completes_a_quorum` and `test_saved_picks_of_unknown_or_excessive_age_are_not_reported`.
 
 | Seconds from the qualifying pick | Record |

@@ -19,3 +19,14 @@
   sites that have picked in the last 30 s remain witnesses, since nothing else could refute a coda in a network of stations.
 - **Test:** `tests/node/test_sensing.py`, `test_late_sensors_are_no_witnesses_after_their_own_picks` and
   `test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready`.
+
+## Late witnesses against late picks (open)
+
+`benchmarks.detection.late_stations` delays every station by 1.5 to 8 s, and has 30 to 90% of them pick noise in the 22 s before a source. On 60 seeds:
+
+| The silence of a late station that has just picked counts | Quakes late or missed, of 60 | Median latency | Noise cases that alert, of 600 |
+|---|--:|--:|--:|
+| **Against mostly late picks (kept)** | 16 | 0.78 s | 184 |
+| Only in the coda of a known quake | 15 | 0.38 s | 344 |
+
+Both error rates are high, since a late station without a pick is no witness at all. The untried repair is a horizon for each site: its silence counts once its own delay has passed.
