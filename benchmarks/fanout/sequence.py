@@ -80,6 +80,7 @@ class _Run:
         stack.push_async_callback(self.origin.stop)
         addresses = {str(index): (SERVER_HOST, _FIRST_PORT + index) for index in range(GATEWAY_COUNT)}
         domains = [DomainConfig(name, ("https://{}:{}".format(*item),)) for name, item in addresses.items()]
+        other_processes = psutil.Process().children()
         for address in addresses.values():
             gateway = start_chained_gateway(
                 self.origin.url,
@@ -89,7 +90,7 @@ class _Run:
                 domains=domains if self.options.has_domains else (),
             )
             await stack.enter_async_context(gateway)
-        self.processes = psutil.Process().children()
+        self.processes = [item for item in psutil.Process().children() if item not in other_processes]
         gateways = [ListedGateway(address, name) for name, address in addresses.items()]
         namespace, start_time = self.path.get_namespace("clients"), time.time()
         pages = start_pages(namespace, gateways, self.positions, self.options.query, _TIMEOUT_S)
@@ -149,18 +150,12 @@ class _Run:
             payloads = []
             for versions_file in self.options.versions_files:
                 await asyncio.sleep(3)
-                start = _read_usage([item for item in processes if item.name() == "nats-server"])
+                start = _read_usage(processes)
                 deliveries = await self._play_quake(versions_file, publish)
                 payloads += [encode_payload(delivery).decode() for delivery in deliveries]
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-                cpu_s = (
-                    _read_usage([item for item in processes if item.name() == "nats-server"]).cpu_s
-                    - start.cpu_s
-                )
-                print(
-                    json.dumps({"stage": "nats", "quake": versions_file.stem, "cpu_s": round(cpu_s, 2)}),
-                    flush=True,
-                )
+                cpu_s = round(_read_usage(processes).cpu_s - start.cpu_s, 2)
+                print(json.dumps({"stage": "nats", "quake": versions_file.stem, "cpu_s": cpu_s}), flush=True)
             counts = (
                 sum(item.values())
                 for result in collect_results(pipes)

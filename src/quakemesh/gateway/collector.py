@@ -1,4 +1,4 @@
-"""Keeps the streams out of the garbage collector's passes, each of which took 12 ms for every 1,000."""
+"""Keeps the streams out of the garbage collector's passes, each of which would take 9 ms for every 1,000."""
 
 import gc
 from collections.abc import Callable
