@@ -161,3 +161,10 @@ A second comparison, of `13b5362`, **shows a regression.** The first run of 07bd
 Every run failed `no_missed_quake`, and those of `13b5362` also the new `strong_shaking`. The contended ones failed `timely` (07bd3b8) and `durable` (1,651 picks not yet catalogued) too. On both commits,
 the median pick left 1.1 to 1.9 s after its wave even without contention, so the simulated nodes are starved. Over both comparisons, the median of the six p50s rose from 2.22 to 2.65 s.
 Whether the new rule or its CPU time is the cause has not been separated. That comes first in any further work on speed.
+
+## Run 3: fewer writes, fewer datagrams, and a rule that waits for nobody
+
+**The question.** On one machine, 3,000 nodes now alarm after p50 1.8 s instead of 2.3 s. Two things cannot be seen there. Do the gateways' alarm-only writes, default pacing and
+failure domains hold when 248 gateways reach 2.1 million subscribers over real links between machines? And does the decision of the real processes approach that of the virtual mesh at the city's density,
+now that a node costs less? A rehearsal with an eighth of the gateways and subscribers, at the same load per core, comes first, to time the handshakes. The full run has the machines and the seed of runs 1 and 2,
+and a seventh quake in which one failure domain dies.
