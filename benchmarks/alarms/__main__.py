@@ -35,8 +35,8 @@ def list_keys(split, sizes, families=tuple(FAMILIES)):
     """Keys with one source are adjacent, so that one worker runs the picker on its traces."""
     keys = []
     for size in sizes:
-        node_count, *limits = map(int, size.split(":"))
-        keys += list_case_keys(split, node_count, range(*limits), families)
+        node_count, round_count, step, *_ = map(int, f"{size}:1".split(":"))
+        keys += list_case_keys(split, node_count, range(0, round_count, step), families)
     return sorted(keys, key=lambda key: (key.seed, key.family))
 
 
