@@ -1,5 +1,7 @@
 # Traffic per quake, and failover at density
 
+The later work is in [warning-first.md](warning-first.md).
+
 ## Problem
 
 A dense M6.5 cost over 100 datagrams per node, against a target of 60. At 12,000 nodes, three of eight faults left more than 1% of the

@@ -1,13 +1,23 @@
-# A group that is cut off after the first version alarms late
+# A group that was cut off after the first version alarmed late
 
-**Open.** Seed 50404 passes the five promises, and fails the newer verdict on strong shaking. The first version, an M3.9, reaches the nodes 0.27 s after the P wave, and does not alarm
-the one that was traced. A partition then cuts off 14 nodes before they get the next version. They issue their own after 4.6 s, and nine are alarmed 0.1 to 1.7 s after the deadline.
+- **Found by:** the verdict on strong shaking, in seed 50404. A partition cut off 14 nodes between a silent first version and the one that widened the alarm. They issued their own 4.1 s later.
+- **Cause:** A trace showed two. After any first version, reports asked for no acknowledgement, so nobody missed a replica for 2 s. And every node that had just received an alert counted as congested for
+  about two seconds, which stretched its timeouts fivefold and stopped its speculation. A cut-off node gets no prompt answer that would undo that.
+- **Rejected:** Acknowledging and monitoring every urgent level, which would add load exactly at a large quake's peak. It was not built.
+- **Fix:** A sender of an urgent level probes one replica if no version follows in 0.4 s. A failover suspends the shedding of load for 3 s. The expected burst delays timeouts only for its 0.24 s.
+- **Result:** The seed's group alerts 1.3 s after the cut. The class is 72 runs of 400 dense nodes in three M4.2 to M4.6 quakes, with one fault 0.08 to 0.3 s after the first version. The figures are the seconds
+  from strong shaking to the alarm, as the 98th percentile of the nodes in the worst run.
 
-By reading: any first version starts the phase `WARNED`, which ends the monitoring of replicas and the acknowledgement of level reports. The failure of the replicas is then found
-only by slower timeouts. That phase exists to shed load, and keeping it off until the area covers a node would restore the full load for every small quake. No fix has been tried. A candidate is to
-acknowledge and monitor only while a level is urgent.
+  | Fault | Runs | Failed before | After | Before, s | After, s |
+  |---|--:|--:|--:|--:|--:|
+  | 3.5% cut off | 18 | 3 | 0 | 5.6 | 1.0 |
+  | 10% or 30% cut off | 27 | 0 | 0 | 2.6 | 1.7 |
+  | All aggregators killed | 9 | 3 | 0 | 5.9 | 1.8 |
+  | All associators killed | 9 | 0 | 0 | 2.2 | 1.8 |
+  | The committee killed | 9 | 0 | 0 | 1.6 | 1.1 |
 
-The seed stays in CI for every other kind of violation, and is an expected failure in `tests/mesh/test_failing_seeds.py`.
+- **Cost:** Under 0.5 probes for each node in a dense M6.5, and one to two timers. With all aggregators killed, the traffic rose from 79 to 144 datagrams a node.
+- **Test:** `tests/mesh/test_widening.py`, and that seed.
 
-Seed 86001134, a false alert after a new roster, passed once the detector was kept across rosters, and fails again since later changes shifted its timing. Keeping the detector
+Seed 86001134, a false alert after a new roster, passed once the detector was kept across rosters, and failed again when later changes shifted its timing. Keeping the detector
 therefore did not remove its cause.

@@ -1,4 +1,4 @@
-# A restarted node delivered a lower version (fixed in part)
+# A restarted node delivered a lower version
 
 - **Found by:** the stricter check of version order, in `tests/mesh/test_failover.py`.
 - **Symptom:** A committee member had delivered an emergency version. After its restart, a peer sent it the lower regular one first, which it delivered.
@@ -6,10 +6,10 @@
 - **Fix:** It begins with the versions of the stored certificates.
 - **Second fix:** Only signers and cited nodes store certificates, and in seed 2071000009 another node got an old version 0.1 s after its restart. A member
   that first gets a live version from before its own start now asks the sender for later ones, and delivers the highest after 0.24 s.
-- **Still open:** If that sender has only the lower version, or its answer is late, the member delivers it. Its siren keeps its own history of alarms and
-  cancellations. To exclude this, every node would have to write each version before it delivers it, so a slow disk would delay sirens.
+- **Third fix:** If that sender had only the lower version, the member still delivered it. The siren stores every warning that has alarmed it, and the node now passes those to the mesh at its start.
+  The virtual hosts store the same, 0.2 s after the delivery.
+- **Limit:** A node that was not alarmed, or has no siren, stores nothing, and can log a lower version. That version's area is smaller, so it sounds nothing. Storing it would add a synced write at every
+  node to a quake's first second, which delayed alarms when it was last there.
 - **Cost:** A member that starts during a live alert is warned 0.24 s later.
-- **Test:** `test_restarted_node_delivers_no_version_below_its_last_one`, whose second case is expected to fail, and
+- **Test:** `test_restarted_node_delivers_no_version_below_its_last_one`, and
   `test_restarted_node_catches_up_before_it_delivers_a_delayed_version`.
-
-**Later:** Sirens, gateways and clients merge what the mesh delivers with their stored state, and act on no lower version. Only a node's log can still show one. See [one warning state](../warning-state.md).
