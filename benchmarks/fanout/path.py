@@ -10,7 +10,7 @@ import subprocess
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-SERVER_HOST = "10.77.0.1"
+SERVER_HOST = "10.213.0.1"
 
 _ROLES = ("servers", "router", "clients")
 _QUEUE_OPTIONS = "burst 200k latency 30ms"
@@ -47,13 +47,13 @@ class NetworkPath:
             peer = f"peer name path netns {self.get_namespace(role)}"
             self._run_script(
                 "router",
-                f"ip link add to-{role} type veth {peer}; ip address add 10.77.{subnet}.2/30 dev to-{role};"
+                f"ip link add to-{role} type veth {peer}; ip address add 10.213.{subnet}.2/30 dev to-{role};"
                 f"ip link set to-{role} up; sysctl -qw net.ipv4.ip_forward=1",
             )
             self._run_script(
                 role,
-                f"ip link set lo up; ip link set path up; ip address add 10.77.{subnet}.1/30 dev path;"
-                f"ip route add 10.77.0.0/16 via 10.77.{subnet}.2;"
+                f"ip link set lo up; ip link set path up; ip address add 10.213.{subnet}.1/30 dev path;"
+                f"ip route add 10.213.0.0/16 via 10.213.{subnet}.2;"
                 "sysctl -qw net.ipv4.ip_local_port_range='10000 65000'",
             )
         # The servers' cores then do the kernel's work of a real server: they send, and read acknowledgements.

@@ -229,7 +229,7 @@ def test_subscribers_beyond_the_area_limit_are_served(harness):
     assert sorted(harness.drain_queues()) == [(name, "a1") for name in names]
 
 
-@settings(deadline=None, max_examples=60)
+@settings(max_examples=60)
 @given(
     strategies.lists(
         strategies.sampled_from(["a", "b", "write", "write", 0, 1, 2, 3]), min_size=15, max_size=50

@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from quakemesh.protocol.alerts import COMMITTEE_SIZE
@@ -29,7 +29,6 @@ def get_cells(topology):
     return {frozenset(members.tolist()) for members in topology.cell_members}
 
 
-@settings(deadline=None, derandomize=True)
 @given(st.lists(POSITIONS, min_size=1, max_size=80), st.integers(0, 2**64 - 1))
 def test_any_positions_give_bounded_groups_and_complete_rankings(positions, seed):
     nodes = list(range(len(positions)))

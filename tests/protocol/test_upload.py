@@ -40,7 +40,6 @@ def mutate_bytes(draw, data):
     return data[:start] + draw(st.binary(max_size=9)) + data[end:]
 
 
-@settings(deadline=None)
 @given(uploads, st.data())
 def test_only_the_unmodified_body_is_accepted(upload, data):
     body = UPLOADS.encode_request(KEY, 0, upload)
@@ -50,7 +49,7 @@ def test_only_the_unmodified_body_is_accepted(upload, data):
             UPLOADS.decode_request(KEYS, modified)
 
 
-@settings(deadline=None, max_examples=300)
+@settings(max_examples=300)
 @given(uploads.map(msgspec.msgpack.encode).flatmap(mutate_bytes) | st.binary())
 def test_any_signed_payload_is_refused_or_round_trips(payload):
     try:
@@ -60,7 +59,7 @@ def test_any_signed_payload_is_refused_or_round_trips(payload):
     assert UPLOADS.decode_request(KEYS, UPLOADS.encode_request(KEY, 0, upload)) == (0, upload)
 
 
-@settings(deadline=None, max_examples=300)
+@settings(max_examples=300)
 @given(st.builds(Receipt, cursors, integers, integers).map(msgspec.msgpack.encode).flatmap(mutate_bytes))
 def test_any_receipt_is_refused_or_in_range(body):
     with contextlib.suppress(VerificationError):

@@ -5,7 +5,7 @@ import typing
 
 import msgspec
 import pytest
-from hypothesis import HealthCheck, assume, given, settings
+from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 from nacl.public import Box
 
@@ -44,7 +44,6 @@ SIGNED_FORMATS = {
         lambda data: list(decode_delta(derive_key(0), ROSTER, data)),
     ),
 }
-PROPERTY_SETTINGS = settings(deadline=None, derandomize=True, suppress_health_check=[HealthCheck.too_slow])
 
 
 def decode_body(body):
@@ -52,7 +51,7 @@ def decode_body(body):
 
 
 @pytest.mark.parametrize("message_type", typing.get_args(messages.Message))
-@settings(PROPERTY_SETTINGS, max_examples=15)
+@settings(max_examples=15)
 @given(st.data())
 def test_message_survives_a_round_trip_and_its_mutations_raise_no_other_error(message_type, data):
     message = data.draw(build_strategy(message_type))
@@ -105,7 +104,6 @@ def test_link_key_is_shared_by_exactly_one_pair():
 
 
 @pytest.mark.parametrize("name", SIGNED_FORMATS)
-@PROPERTY_SETTINGS
 @given(st.data())
 def test_signed_format_rejects_arbitrary_and_mutated_input(name, data):
     valid_input, decode = SIGNED_FORMATS[name]
@@ -116,7 +114,6 @@ def test_signed_format_rejects_arbitrary_and_mutated_input(name, data):
         decode(invalid_input)
 
 
-@PROPERTY_SETTINGS
 @given(st.integers(-60_000, 5000), st.floats(1e-4, 100))
 def test_packed_observation_keeps_its_time_exactly_and_its_amplitude_within_4_percent(offset_ms, amplitude):
     now_ms = round(NOW * 1000)
@@ -133,7 +130,6 @@ def test_packed_observation_keeps_its_phase_hint_and_quality(phase_hint, quality
     assert (unpacked.phase_hint, unpacked.quality) == (phase_hint, quality)
 
 
-@PROPERTY_SETTINGS
 @given(st.binary(min_size=OBSERVATION_BYTES, max_size=OBSERVATION_BYTES))
 def test_any_record_unpacks_to_values_in_range(record):
     observation = unpack_observation(record, round(NOW * 1000))

@@ -24,7 +24,7 @@ ZONES = st.builds(
 )
 AREAS = st.lists(ZONES, max_size=12).map(lambda zones: merge_areas(*zones))
 POSITIONS = np.meshgrid(np.linspace(36, 39, 60), np.linspace(178, 182, 60))
-PROPERTY_SETTINGS = settings(deadline=None, derandomize=True, max_examples=50)
+PROPERTY_SETTINGS = settings(max_examples=50)
 
 
 @PROPERTY_SETTINGS

@@ -2,7 +2,7 @@ from itertools import combinations
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from quakemesh.seismology.quorum import fits_one_footprint, satisfies_quorum, select_evidence, select_quorum
@@ -31,7 +31,6 @@ def test_quorum_conditions(positions, sites, nodes, times, expected):
     assert (select_quorum(stations, observations) is not None) is expected
 
 
-@settings(deadline=None, derandomize=True)
 @given(
     st.lists(
         st.tuples(st.integers(0, 20), st.integers(0, 20), st.integers(0, 5), st.integers(0, 4)),

@@ -1,6 +1,6 @@
 import math
 
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from quakemesh.protocol.explanations import Explanation, sign_explanation
@@ -33,7 +33,6 @@ states = st.builds(
 )
 
 
-@settings(deadline=None)
 @given(states, states, states)
 def test_merge_is_commutative_associative_and_idempotent(a, b, c):
     assert merge_states(a, b) == merge_states(b, a)
@@ -41,7 +40,6 @@ def test_merge_is_commutative_associative_and_idempotent(a, b, c):
     assert merge_states(a, a) == a
 
 
-@settings(deadline=None)
 @given(states, states)
 def test_merge_keeps_the_newest_version_of_each_id(a, b):
     merged = merge_states(a, b)

@@ -1,5 +1,5 @@
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from quakemesh.protocol.alerts import Certificate
@@ -39,7 +39,6 @@ def admit_alerts(*alerts, now=NOW):
     return [stream.admit_alert(alert, now) for alert in alerts]
 
 
-@settings(deadline=None)
 @given(st.permutations(2 * ALERTS_OF_ONE_QUAKE))
 def test_any_arrival_order_gives_one_warning_and_increasing_versions(alerts):
     warning_ids = admit_alerts(*alerts)
