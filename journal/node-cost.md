@@ -66,7 +66,10 @@ Real `quakemesh node` processes that read 50 blocks a second from standard input
 | The reader's callback reads the pipe itself | 12.6 | 13.3 | 10.3 |
 | Limit: a bare event loop that only reads the pipe | 2.8 | 2.5 | 2.1 |
 
-A block costs about 45 µs in a tight loop, and 250 to 400 µs after a wake-up. The time therefore follows the amount of code that runs, and not the number of samples.
+With a sensor `command`, one timer for all reads instead of a timeout for each saved another 18%. That input went from 22.5 / 25.6 / 24.2 to 12.6 / 15.1 / 13.5 ms/s in all.
+Making `is_armed` an attribute and dropping a wrapper gained 2 to 5%, and was not kept.
+
+The picker takes 3 µs for a quiet block in a tight loop, yet a node takes 250 to 400 µs for one after a wake-up. The time therefore follows the amount of code that runs, and not the number of samples.
 
 These changes were not timed by themselves, because they move work rather than remove it:
 
@@ -94,6 +97,18 @@ other roles alone could fill the cores, and no saving in an ordinary node could 
 Earlier commits lack this change, so a comparison with them on packed processes overstates the product's gain.
 
 ## The result, and the limit
+
+The scaled run of all three large quakes, seed 41001, alternating. The later commit also has the gateways' and the mesh's savings, and both changes to the stand-in.
+
+| | `35d4933` | `feaf2d0` |
+|---|---|---|
+| First P to the alarm, p50 and p99, s | 1.82, 3.27; 1.89, 3.54 | 1.94, 2.89; 1.70, 3.30 |
+| Alarmed after the S wave | 1,880; 7,060 | 732; 421 |
+| Pick after its samples, p50, s | 1.49; 1.56 | 0.07; 0.13 |
+| Nodes warned over 2 s late | 219; 303 | None; every check passed |
+| An ordinary node's CPU time in a quake's first 14 s, ms | 61.0; 57.9 | 48.3; 48.2 |
+
+The median alarm did not move, although the picks are no longer late, so it waits for something other than the nodes' processors.
 
 **An ordinary node's cost was not halved.** In simultaneous runs of 130 nodes, its time in a quake's first 14 s fell from 59.2 to 48.9 ms through the synthesis, the picker, the block path and the clocks.
 In another, the picker alone took it from 59.8 to 56.0, and the block path with the clocks to 53.3.

@@ -121,3 +121,9 @@ With standard input (seed 6404, both at the same time), an idle ordinary node us
 | Associator | 70.9, 73.1 | 36.9, 39.1 | 6.91, 6.91 | 303, 350 |
 
 The ordinary node's peak exceeded 64 MiB in one of the three later runs (64.2).
+
+## The limit for an associator
+
+After ten quakes (seed 6401), an associator has 74.2 MiB resident and 44.5 private, and an ordinary node 62.5 and 34.8. The associator also has 2 MiB more of NumPy and OpenBLAS
+resident, which its detector runs. So even a detector without any state would reach 64.5 MiB. Importing the node's modules adds 37.5 MiB: NumPy 12.3, `asyncio` with
+OpenSSL 7.4 and msgspec 3.1. No import that a node could do without has over 0.4 MiB. The target therefore needs a node without NumPy or without OpenSSL, and remains missed.

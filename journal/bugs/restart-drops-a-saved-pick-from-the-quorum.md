@@ -12,6 +12,8 @@
   The peers' time cannot replace it: after a common power cut, every board agrees on the time of the cut, and an outage of 5 s and one of a day give identical inputs.
   A peer's uptime does not help either, since its clock may have resumed at an earlier save. The file is synced from a pick's update at 1 s on, unless a warning has
   come, so a dense quake pays for almost no sync. The virtual simulator's reboot stands for a host without NTP. Tests: `tests/node/test_fresh_picks.py`.
+- **The simulated disk** spared that file, and all others but the pick log and the copies. An audit hook now fails every file of a node. That showed a read of the peers file on the
+  event loop, which is fixed, and that a node sounds again if it restarts while its disk cannot record the first alarm. Its state is then that of a node that never sounded.
 - **False alerts:** `python -m benchmarks.restarted_picks 330000 300` restarts 50 to 100% of the nodes just after a burst of noise or a quake's onset. Restored picks without
   their updates made 1 of 200 bursts alert (seed 330178), against none without them: the updates were what had refuted it. The latest update is now saved too, except in a
   warning's first 4 s. On the same seeds, at a later commit, no burst alerts, and the checker finds 2 of 100 quakes missed, against 3 without saved picks. In both, the kill
