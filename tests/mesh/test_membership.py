@@ -172,18 +172,20 @@ def test_appointed_member_without_the_roster_delays_the_ballot_by_no_timeout(ran
     assert "Lead" in {datagram.message_type for datagram in datagrams}
 
 
-MAY_LOSE_FRAGMENT = pytest.mark.xfail(
-    reason="the alert is late if a new member loses a datagram of the roster",
+FIRST_MEMBER_LACKS_ROSTER = pytest.mark.xfail(
+    reason="the old committee has stopped, and the second member takes its turn one round trip later",
     raises=AssertionError,
-    strict=False,
+    strict=True,
 )
 
 
 @pytest.mark.parametrize(
-    ("delay_s", "loss"), [(-5, 0.01), (0.5, 0), pytest.param(0.5, 0.01, marks=MAY_LOSE_FRAGMENT)]
+    ("delay_s", "is_roster_lost"),
+    [(-5, False), (0.5, False), pytest.param(0.6, True, marks=FIRST_MEMBER_LACKS_ROSTER)],
 )
-def test_alert_is_in_time_when_a_lost_committee_is_reset_on_slow_links(delay_s, loss):
-    cluster = ScriptedCluster(node_count=24, links=replace(LINKS, round_trip_ms=250, loss=loss))
+def test_alert_is_in_time_when_a_lost_committee_is_reset_on_slow_links(delay_s, is_roster_lost):
+    cluster = ScriptedCluster(node_count=24, links=replace(LINKS, round_trip_ms=250))
+    cluster.hosts[cluster.ordinary_nodes[0]].installs_peer_rosters = not is_roster_lost
     cluster.add_fault(KillFault(at_s=3), cluster.committee[:3])
     cluster.schedule_call(FIRST_P_S + delay_s, cluster.reset_committee, cluster.ordinary_nodes[:5])
     cluster.start_sensors()
