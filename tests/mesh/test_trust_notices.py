@@ -58,24 +58,36 @@ def test_three_witnesses_replace_one_aggregator_only_in_a_large_network(
     assert warned.difference(witnesses, others[:3]) == (expected if is_believed else set())
 
 
-@pytest.mark.parametrize(
-    ("killed_count", "has_witnesses", "warning_count"), [(3, True, 1), (3, False, 0), (2, True, 0)]
-)
-def test_votes_of_witnesses_shorten_the_wait_to_one_missed_probe(killed_count, has_witnesses, warning_count):
-    cluster = ScriptedCluster(quakes=(), node_count=220, links=LOSSLESS_LINKS)
-    keys, witnesses = Signers(cluster), cluster.roster.topology.witnesses
-    node, sender, *others = (
-        node for node in cluster.ordinary_nodes if node not in (*witnesses, *keys.members)
-    )
-    keys.emergency_epoch = replace(
-        keys.emergency_epoch, members=witnesses[5:10] if has_witnesses else tuple(others[:5])
-    )
-    impostor = Impostor(cluster, sender)
-    cluster.add_fault(KillFault(at_s=7.9), cluster.committee[:killed_count])
+def test_keys_of_witnesses_warn_nobody_on_lossy_links_while_a_bare_majority_answers():
+    cluster = ScriptedCluster(quakes=(), node_count=220, links=replace(LINKS, round_trip_ms=100, loss=0.02))
+    keys = Signers(cluster)
+    witnesses = [node for node in cluster.roster.topology.witnesses if node in cluster.ordinary_nodes][-5:]
+    keys.emergency_epoch = replace(keys.emergency_epoch, members=tuple(witnesses))
+    impostor = Impostor(cluster, witnesses[0])
+    receivers = [member for member in cluster.members if member not in witnesses]
+    cluster.add_fault(KillFault(at_s=3), cluster.committee[:2])
     cluster.run_until(8)
-    impostor.send_message([node], Announcement(Role.MEMBER, keys.forge_certificate(keys.forge_alert())))
-    cluster.run_for(0.15)
-    assert cluster.get_warning_counts([node]) == {warning_count}
+    for attempt in range(3):
+        certificate = keys.forge_certificate(keys.forge_alert(f"forged{attempt}"))
+        impostor.send_message(receivers, Announcement(Role.MEMBER, certificate))
+        cluster.run_for(1)
+    assert cluster.get_warning_counts(receivers) == {0}
+
+
+@pytest.mark.parametrize(("role", "is_believed"), [(Role.ASSOCIATOR, True), (Role.MEMBER, False)])
+def test_associators_vouch_to_another_district_by_relaying_but_not_by_a_repair(role, is_believed):
+    cluster = ScriptedCluster(quakes=(), node_count=100, links=LOSSLESS_LINKS, district_size_max=48)
+    keys, rank_associators = Signers(cluster), cluster.roster.topology.rank_associators
+    impostors, receiver = (
+        [Impostor(cluster, node) for node in rank_associators(0)[:2]],
+        rank_associators(1)[0],
+    )
+    cluster.run_until(8)
+    announcement = Announcement(role, keys.forge_certificate(keys.forge_alert()), is_vouched=True)
+    for impostor in impostors:
+        impostor.send_message([receiver], announcement)
+    cluster.run_for(1)
+    assert bool(cluster.list_receipts(receiver)) == is_believed
 
 
 def test_associator_and_aggregator_do_not_add_up():

@@ -67,7 +67,7 @@ class EmergencyTrust:
 
     def handle_announcement(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
         """A sender that acts on an emergency certificate misses the majority, and relays no regular one."""
-        if announcement.is_vouched and not entry.is_trusted:
+        if self._counts_as_notice(announcement) and not entry.is_trusted:
             self.handle_notice(sender, TrustNotice(entry.alert.event_id))
         if not (entry.is_trusted or announcement.is_untrusted):
             entry.is_relayed_by_replica |= self._routes.is_own_replica(sender)
@@ -75,7 +75,7 @@ class EmergencyTrust:
             self._review_timer.start(_EXCHANGE_INTERVAL_S)
 
     def review_entry(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
-        if announcement.is_vouched:
+        if self._counts_as_notice(announcement):
             self._notices.add_notice(sender, entry.alert.event_id)
         if self._is_vouched(entry) or self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
             self._deliverer.deliver_entry(entry)
@@ -89,7 +89,6 @@ class EmergencyTrust:
         """Relay once the majority is silent, so that the timeouts of all tiers run in parallel."""
         if not self._quorum.is_majority_silent():
             return
-        self._deliver_vouched_entries()
         for entry in self._events:
             if not entry.is_trusted and entry.can_start_warning(self._clock) and self._may_trust(entry):
                 self._deliverer.relay_untrusted_entry(entry)
@@ -141,13 +140,17 @@ class EmergencyTrust:
         self._channel.send(peer, self._member.build_heartbeat(self._events.digest, Role.MEMBER))
 
     def _is_vouched(self, entry: TableEntry) -> bool:
-        """The votes of witnesses replace a whole timeout, or one notice to a lower tier."""
+        """The votes of witnesses replace one notice to a lower tier, but never a timeout."""
         sender_count = self._notices.count_senders(entry.alert.event_id)
-        if sender_count > 1 or not self._is_signed_by_witnesses(entry):
-            return sender_count > 1
-        is_silent = self._quorum.is_majority_silent() and entry.can_start_warning(self._clock)
-        return (is_silent and self._may_trust(entry)) or bool(
-            sender_count and not self._member.has_upper_role
+        is_lower_tier = not self._member.has_upper_role
+        return sender_count > 1 or (
+            sender_count == 1 and is_lower_tier and self._is_signed_by_witnesses(entry)
+        )
+
+    def _counts_as_notice(self, announcement: Announcement) -> bool:
+        """A repair after a partition must not pass that side's trust to the roles of the majority's side."""
+        return announcement.is_vouched and (
+            announcement.role is not Role.MEMBER or not self._member.active_roles
         )
 
     def _is_signed_by_witnesses(self, entry: TableEntry) -> bool:
