@@ -74,9 +74,9 @@ async def test_probe_teaches_the_rate_unless_a_quake_has_begun(monkeypatch, has_
         bursts.append(Burst(6000, 0.3))
         return bursts[-1] if len(bursts) == 1 else None
 
-    # A quarter of the burst is lost. The heartbeats after it do not dilute that.
+    # A quarter of the burst and of its repeats is lost. The heartbeats after it do not dilute that.
     readings = [TcpCounters(), TcpCounters(100, 0), TcpCounters(6100, 400)]
-    counters = itertools.chain(readings, itertools.repeat(TcpCounters(9000, 1500)))
+    counters = itertools.chain(readings, itertools.repeat(TcpCounters(9000, 2000)))
     monkeypatch.setattr(pacing, "read_tcp_counters", counters.__next__)
     monkeypatch.setattr(pacing, "RETRANSMISSION_WAIT_S", 0.0)
     pacer, bursts = Pacer(), []

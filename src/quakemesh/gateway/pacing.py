@@ -46,9 +46,9 @@ class Burst(NamedTuple):
 
 
 def _compute_loss(start: TcpCounters, sent: TcpCounters, retransmitted: TcpCounters) -> float:
-    """Return the retransmissions from `start` to `retransmitted`, for each packet up to `sent`."""
+    """Return the lost share of the packets up to `sent` and of their repeats up to `retransmitted`."""
     lost_count = retransmitted.retransmitted_count - start.retransmitted_count
-    return min(0.9, lost_count / max(1, sent.sent_count - start.sent_count))
+    return lost_count / (lost_count + max(1, sent.sent_count - start.sent_count))
 
 
 def _count_packets(frame: bytes) -> float:
