@@ -86,7 +86,25 @@ The profile was flat. MACs and encoding were under 5% of an aggregator's time, s
 | Urgent levels to two aggregators | Not built. It would save about 3 datagrams, and one unnoticed failure would silence a cell. |
 | One aggregator in three answers a heartbeat | Not built. It would save 3, and make failures in quiet time three times slower to notice. |
 | Backing off the probes that refused noise causes | Not built. At this density they were about 1 of 17 datagrams in 20 quiet seconds, and a quake that follows the noise needs them at once. |
-| One policy object for the failure detector's modes, and an ablation of each | Not done. |
+| One policy object for the failure detector's modes | Not built. About 60 call sites read them. |
+
+## Ablation of three modes
+
+Each mode was disabled in turn. The table has the mean seconds from the qualifying pick to the slower side's alert, in five partitions of 100 nodes.
+
+| Disabled | 35% cut off | 8% cut off | 35%, on weak boards |
+|---|--:|--:|--:|
+| Nothing | 0.43 | 0.42 | 0.90 |
+| `is_newly_partitioned` | 0.44 | 0.58 | 0.80 |
+| `is_scattered` | 0.43 | 0.42 | 0.88 |
+| `is_prompt`, replaced by the absence of congestion | 0.43 | 0.42 | 0.89 |
+
+The last two gain nothing here. They were written for large and overloaded networks, which this did not cover, so they stay.
+
+## Random faults
+
+On 24 fresh seeds (94360000 on), no run broke a promise before or after. The qualifying pick to the alert took p50 0.31 s before and 0.29 s after, and at most 0.80 s in both, in 37 samples. These networks have 30 to 400
+nodes, and **their traffic did not fall**: 707 datagrams a node before, and 741 after. The comparison includes that day's other changes.
 
 ## Costs
 
