@@ -15,7 +15,7 @@ from unittest.mock import patch
 import numpy as np
 import typer
 
-from benchmarks.detection.common import list_picks
+from benchmarks.detection.common import build_city, list_picks
 from benchmarks.quakes.cases import FAMILIES, draw_network
 from benchmarks.quakes.distant import generate_distant_case
 from benchmarks.quakes.foreshocks import FORESHOCK_FAMILIES
@@ -30,7 +30,7 @@ from quakemesh.simulation.pick_generator.cases import EVENT_TIME, NOISE_SOURCES
 from quakemesh.simulation.pick_generator.noise import draw_log_uniform, generate_background
 from quakemesh.simulation.pick_generator.quakes import compute_travel_times, draw_crust, generate_quake_picks
 
-PICK_FAMILIES = ("picks", "distant")
+PICK_FAMILIES = ("picks", "city-pair", "distant")
 TRAINING_CASES = (
     *((family, (8, 80), range(2000, 2300)) for family in ("real", "inside", "outside", "shallow")),
     *((family, (8, 80), range(2000, 2300)) for family in ("real-pair", "rupture-pair", "regional-pair")),
@@ -44,6 +44,8 @@ TRAINING_CASES = (
         for family in ("swarm", "aftershock", "sequence", "foreshock")
     ),
     ("long", (30, 600), range(6000, 6200)),
+    ("aftershock", (8, 80), range(2048, 2170)),
+    ("no-damage", (8, 80), range(2200, 2240)),
     ("regional", (8, 80), range(2000, 2420)),
     ("real", (30, 300), range(4000, 4300)),
     ("inside", (100, 600), range(5000, 5240)),
@@ -52,6 +54,7 @@ TRAINING_CASES = (
     ("frozen", (150, 400), range(4000, 4012)),
     ("detached", (150, 400), range(4000, 4006)),
     ("picks", (20, 600), range(2000, 2280)),
+    ("city-pair", (4000, 14_000), range(2000, 2130)),
     ("distant", (50, 2500), range(2000, 2080)),
 )
 """A family, the range of its node counts, and seeds. With `+file`, a case is only run as a picks file."""
@@ -78,13 +81,22 @@ class Review(NamedTuple):
 
 
 def generate_pick_case(family, node_counts, seed):
-    """Return one or two quakes from the pick-level generator, whose picks have no polarization."""
+    """Return one or two quakes from the pick-level generator, whose picks have no polarization.
+
+    `city-pair` has two within 5 s under the city, and two of its three cases are picks files.
+    """
     rng, city = np.random.default_rng([seed, *family.encode()]), draw_network(seed, *node_counts)
     if family == "distant":
         return generate_distant_case(city, seed)
+    if is_city := family == "city-pair":
+        city = build_city(len(city.stations), "citywide", seed)
     crust, truths, batches = draw_crust(rng), [], [generate_background(rng, city, 0.0, 2 * EVENT_TIME)]
-    for delay_s in [0.0, draw_log_uniform(rng, 1.0, 25.0) - 1][: rng.choice([1, 2, 2])]:
-        position_km = (city.side_km + rng.choice([0.0, 40.0])) * rng.uniform(-0.5, 0.5, 2)
+    if is_city:
+        delays_s = [0.0, 5.0 * rng.random() ** 2]
+    else:
+        delays_s = [0.0, draw_log_uniform(rng, 1.0, 25.0) - 1][: rng.choice([1, 2, 2])]
+    for delay_s in delays_s:
+        position_km = (city.side_km + rng.choice([0.0, 40.0]) * (not is_city)) * rng.uniform(-0.5, 0.5, 2)
         quake = build_quake(city, position_km, rng.uniform(3.0, 18.0), rng.uniform(3.5, 6.5), delay_s)
         picks = generate_quake_picks(rng, city, quake, crust)
         batches += (picks.p_picks, picks.later_picks)
@@ -97,7 +109,8 @@ def generate_pick_case(family, node_counts, seed):
     noise = NOISE_SOURCES[rng.choice(["burst", "3-bursts", "power-dip"])]
     batch = merge_batches([*batches, noise(rng, city, truths[0].p_times.min() + rng.uniform(2.0, 15.0))])
     batch = batch.select_rows(batch.received_times < truths[-1].s_times.max() + 12.0)
-    return QuakeCase(StationTable.from_stations(city.stations), city, list_picks(batch, True, seed), truths)
+    picks = list_picks(batch, not (is_city and seed % 3), seed)
+    return QuakeCase(StationTable.from_stations(city.stations), city, picks, truths)
 
 
 def find_phase(case, track):
@@ -170,7 +183,7 @@ def record_case(case, family, seed, is_file_only):
     """Return the reviews of each run of `case`."""
     rng = np.random.default_rng([seed, *family.encode(), *b"views"])
     runs = [] if is_file_only else [draw_live_views(rng, case)]
-    if is_file_only or rng.random() < _FILE_SHARE:
+    if is_file_only or (family != "city-pair" and rng.random() < _FILE_SHARE):
         runs.append(draw_file_views(rng, case))
     return [record_views(rng, case, views) for views in runs]
 

@@ -21,14 +21,14 @@ from benchmarks.quakes.separation_extract import Review
 from quakemesh.seismology.classification.model import Model
 from quakemesh.seismology.tracking.separation import LOG_ODDS_MIN, WEIGHTS_PATH
 
-NETWORK_COUNT = 6
-HIDDEN_SIZES = (24, 8)
+NETWORK_COUNT = 4
+HIDDEN_SIZES = (32, 16)
 STEP_COUNT = 4000
 BATCH_ROW_COUNT = 1536
 BATCH_WAVE_COUNT = 256
 LEARNING_RATE = 0.006
 WEIGHT_DECAY = 0.1
-INPUT_NOISE = 0.3
+INPUT_NOISE = 0.2
 """In standard deviations of each feature."""
 DEADLINES_S = (0.3, 1.0, np.inf)
 LABEL_WEIGHTS = {"known": 1.0, "new": 1.0, "late": 0.2}
