@@ -18,4 +18,4 @@
   7 s after its onset. So that is [noise in a coda](noise-in-a-coda.md), and the seed still fails.
 - **A fault of the fix:** a late node that was enrolled during a quake raised a `KeyError` in the kept detector, which now ignores it.
 - **Cost:** a node that is enrolled or moved during a swarm counts only after a minute without a quake.
-- **Test:** `tests/mesh/test_roster_during_quake.py`, and the tests of a reset in `tests/mesh/test_membership.py`, one case of which may fail.
+- **Test:** `tests/mesh/test_roster_during_quake.py`, and the tests of a reset in `tests/mesh/test_membership.py`, one case of which is expected to fail.
