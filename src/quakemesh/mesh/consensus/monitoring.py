@@ -72,7 +72,6 @@ class CommitteeMonitor:
         if is_regular and self._notice_limit.take_token(self._clock.monotonic):
             # Whoever replaces a failed member then starts its own probe of the majority at once.
             route.send_heartbeat(is_urgent=True)
-            self._alert_standbys()
         route.check_replicas(_RESULT_AGE_S_MAX)
         route.start_monitoring()
 
