@@ -77,11 +77,7 @@ class EmergencyTrust:
     def review_entry(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
         if self._counts_as_notice(announcement):
             self._notices.add_notice(sender, entry.alert.event_id)
-        if (
-            self._is_signed_by_witnesses(entry)
-            or self._is_vouched(entry)
-            or self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX)
-        ):
+        if self._is_vouched(entry) or self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
             self._deliverer.deliver_entry(entry)
         elif self._notices.count_senders(entry.alert.event_id) and not self._member.has_upper_role:
             # The second notice is probably on its way, and the probes of a whole city would delay it.
