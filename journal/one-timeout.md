@@ -2,8 +2,8 @@
 
 ## Problem
 
-Without the committee, an alert took 2.5 s at a round trip of 200 ms, and the last siren of 12,000 real nodes waited 7.5 s. A trace at 300 ms showed three timeouts of 1.3 s that barely overlapped: the
-leader's, the standbys' and the receivers'. Every receiver also sent up to 20 probes to the committee at the peak of the quake, and that load stretched its own timeout.
+Without the committee, an alert took 2.5 s at a round trip of 200 ms, and the last siren of 12,000 real nodes waited 7.5 s. A trace at 300 ms showed three timeouts of 1.3 s: the
+leader's, the standbys', which began 0.5 s later, and after the alert the receivers'. Every receiver also sent up to 20 probes to the committee at the peak of the quake, and that load stretched its own timeout.
 
 All runs are virtual. `benchmarks.consensus.failover` has 50 nodes. Its samples are small, so differences of under about 0.2 s on home links are noise.
 
@@ -22,7 +22,7 @@ Three committee members are killed at the P wave. Each row adds to the one above
 
 - **A wrong first version:** the short waits counted as misses of the probes by which a node checks its own link. Nodes took themselves for isolated, and suspected nobody.
 - **A cost that a test found:** with two members down, one lost datagram made the leader abandon its regular ballot. It now prepares early only if one loss cannot explain the silence.
-- **Warm standbys** (WARM) gained nothing consistent, since a standby's one miss now overlaps the leader's timeout anyway. They cost 7% more datagrams on home links without any fault, and noise would start them too.
+- **Warm standbys** (820076e) gained nothing consistent, since a standby's one miss now overlaps the leader's timeout anyway. They cost 7% more datagrams on home links without any fault, and noise would start them too.
 - **Not built:** gateways that count emergency votes would save half a round trip, but could publish an ID that the members would have discarded as a second one.
 
 On new seeds (101 to 109), before these changes and after them and the other changes of the mesh up to d2b7d1a:
@@ -46,7 +46,7 @@ Seed 805 of the dense campaign kills all five members under 2,000 nodes, with 13
 |---|--:|--:|---|
 | Each receiver's own probes | 3.90, and 14% later (7.25 in all) | 63 | A receiver that is cut off |
 | Notices of two replicas | 1.76 | 43 | Two replicas, for the tiers below them |
-| Signed evidence alone: three voters among the 30 witnesses (SIGNED) | 1.22; 1.45 in a later run | 40 | Three of 30 keys, for the whole city |
+| Signed evidence alone: three voters among the 30 witnesses (e5e1a5a) | 1.22; 1.45 in a later run | 40 | Three of 30 keys, for the whole city |
 | **Kept:** two notices, or one and those votes | 1.52 | 41 | Two replicas, or one and three witnesses |
 | The same, or those votes and one missed probe (347a3e4) | 1.59 | 40 | Three witnesses and one lost datagram |
 | For comparison, no fault (seed 800) | 1.05 | 32 | |

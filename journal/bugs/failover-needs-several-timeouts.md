@@ -3,8 +3,8 @@
 - **Found by:** the fault campaigns with weak boards and with 12,000 nodes.
 - **Symptom:** After a partition or the loss of the committee, alerts and sirens come seconds late.
 - **Cause:** A timeout is 0.24 s plus eight times the lag, and up to four steps each wait for one.
-- **Fixed for the committee's own part,** and for receivers' probes: see [one-timeout](../one-timeout.md) and [slow-link-counted-as-congestion](slow-link-counted-as-congestion.md). At 300 ms, the path and
-  one timeout alone take about 1.7 s.
+- **Fixed for the committee's own part,** and for receivers' probes: see [one-timeout](../one-timeout.md) and [slow-link-counted-as-congestion](slow-link-counted-as-congestion.md). At 300 ms, an alert takes 1.15 s
+  without a fault, and one timeout 0.84 s, so a failover is still late there.
 - **Fixed in part for sirens:** A starved node waited for its whole stretched timeout, up to 10 s, before it acted on an emergency certificate. For one from its
   own replicas, it now waits 1 s or a quarter of the timeout, once its socket is empty. With 30 nodes on one core at an eighth or a sixteenth of the speed, the
   median from the first to the last warning fell from 4.2 to 3.5 s (20 runs, before the condition on the socket was tightened). **Cost:** Such a node
