@@ -74,7 +74,6 @@ def test_dense_district_is_alarmed_before_the_s_wave(monkeypatch):
     assert np.mean((alarm_times > truth.s_times)[truth.intensities >= 5]) < 0.1
 
 
-@mark_open_fault("the estimate of a small quake can exceed M4 for a moment")
 def test_small_quake_under_a_dense_district_alarms_few_residents_who_feel_little(monkeypatch):
     truth, alarm_times = find_dense_alarm_times(monkeypatch, "small", 8)
     assert np.isfinite(alarm_times[truth.intensities < 3]).sum() < 0.01 * len(alarm_times)
