@@ -1,5 +1,7 @@
 # Alarming from the observed shaking
 
+[A later rule](alarm-from-first-picks.md) replaced this one's reduction and its fitted values, and measured both on many more cases.
+
 ## Problem
 
 The alarm was a function of one point source ([the earlier rule](alarm-rule.md)), so every error of the detector reached the sirens.

@@ -7,9 +7,9 @@
   changed late alarms from 8.6 to 8.5%, and raised the last magnitude's RMS error from 0.65 to 0.68.
 - **Result:** each trades one error for another, or a dense network for a sparse one, so none was adopted.
 - **Since then:** the [alarm from the observed shaking](../alarm-from-shaking.md) removed most late alarms, and the city-wide alarm for a small quake. Two cases remain.
-  A shallow rupture that is weak for longer than its S wave needs is late for everyone above it. And an M3.2 that shakes half of a dense district at intensity III
-  alarms the other half too. The table below predates that change.
-- **Test:** the two expected failures for a dense district in `tests/seismology/test_open_faults.py`.
+  A shallow rupture that is weak for longer than its S wave needs is late for everyone above it. And a quake under M3.5 can alarm a part of a compact network that feels little:
+  up to 40% of a pilot with the [later rule](../alarm-from-first-picks.md), although the recorded M3.2 now alarms nobody. The table below predates both changes.
+- **Test:** the two tests for a dense district, one of them an expected failure, in `tests/seismology/test_open_faults.py`.
 
 Each row has 350 test cases of `benchmarks.alarms` for each network: 50 of every family but `outside` and `pilot`. *Late* is the share of strongly shaken
 residents who were alarmed after the S wave. *Needless* is for small finite ruptures and small generated quakes.
