@@ -160,8 +160,8 @@ The worker now accepts one connection at a time, and none while a write that can
 about 0.65 ms, or 30 writes. A test checks the order. Accepting costs the same (1,032 against 1,074 per CPU second, one run).
 **The gain in a storm of reconnections has not been timed.**
 
-`plain_tcp.py`, named below, has been removed. Not built: holding back updates that sound nothing. In a rehearsal of the whole
-system, the 12 to 24 versions of a quake kept a gateway core busy for 10 to 25 s.
+`plain_tcp.py`, named below, has been removed. In a rehearsal of the whole system, the 12 to 24 versions of a quake kept a gateway core busy for 10 to 25 s, so
+updates that sound nothing are now [held back](alarm-only-writes.md).
 
 ## A wrong result from the benchmark
 
@@ -209,3 +209,6 @@ step is more machines. A cluster of 129 could not be started.
 
 With 32 gateway machines at 70,000 writes a second each, 19 tunnels still dropped packets: p50 0.55-0.57 s, p99 1.34-1.84 s, and
 1.73 s with four gateways killed. With 64 machines at 50,000, p99 was 0.90, 0.99, 0.78 and 0.85 s, and 1.12 s with the kill (one run).
+
+Those runs had no TLS. In an earlier one with two gateways and 18,000 subscribers, killing one 0.1 s into an alert gave a p99 of 0.42-0.72 s with backups, and 1.68-1.71 s without.
+With TLS, the 9,000 reconnections took 8.7 s.

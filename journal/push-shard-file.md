@@ -18,7 +18,12 @@ says that the gateway cannot warn. Streams still say that it can, because their 
 | A row for each page | A row for each recipient | The reading thread would wait for the interpreter lock after every row while an alarm is sent. Not measured. |
 | A bit for each recipient | A key for each service and set of areas | One recipient that waited for a retry made a restart repeat the message to all. |
 
-The refresh still downloads the whole shard, since the catalog's table has no sequence of changes. Only changed pages are written.
+Only changed pages are written.
+
+The refresh downloaded the whole shard every minute, which a study (by a model) put at 48 CPU seconds of the catalog for two copies of the city. It now reads a log of changes, in the
+database because several catalog processes can write. Its cursor has a random token, since a restored database reuses the numbers. The gain has not been measured at that size.
+
+With `gateway_url`, 4,096 ranges of IDs go to gateways by rendezvous hashing. Dealing them out in turn would be more even, but adding one gateway would then move both copies of most ranges.
 
 ## Measurements
 

@@ -57,8 +57,20 @@ The client's first store lost its last write whenever the program failed, becaus
 
 ## Size
 
-The package, siren, gateway core, CAP and client have more lines than the code that they replace: 3,295 before and 3,473 after, which missed the aim of
-fewer. The client's new state file and alarm action are about 130 of those.
+**The aim of fewer lines is missed.** The counts are of whole files, so they include what else those files gained, such as failure domains and the client's state file.
+
+| Lines | 07bd3b8 | With the `warning` package | Now |
+|---|--:|--:|--:|
+| The policy and its store | 233 | 612 | 617 |
+| Siren | 618 | 502 | 509 |
+| The gateway's feed, sources, history and CAP | 1,051 | 805 | 846 |
+| Client | 580 | 654 | 650 |
+| Outputs, and the push sender's planning | 2,096 | 2,096 | 2,095 |
+| The page and its service worker, without the view | 791 | 1,009 | 1,071 |
+| Clocks and deadlines | 556 | 679 | 718 |
+| Total | 5,925 | 6,357 | 6,506 |
+
+The six files of the former states and stores are deleted, and a search for unreferenced names found one method.
 
 ## The service worker still asks for the time
 

@@ -1,0 +1,64 @@
+# A page is written to when that can change its alarm
+
+## The problem
+
+In the whole city, each of a quake's 8 to 21 versions went to all 4.2 million streams. The gateways' cores were 0.5% idle, and delivery took p50 0.56 s and p99 1.95 s
+([where the time goes](where-the-time-goes.md)). A study of 07bd3b8 (by a model) on one core's share found that the write loop was not the limit: a quake cost about ten writes
+a subscriber, a bottleneck of 150 Mbit/s gave a p99 of 8 s, and one garbage collection stalled the core for 0.8 s.
+
+## The design
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Which streams may wait? | Those that send `alarm_intensity`. | All `compact` ones, as the study had it: programs use that format, and a backup's gateway can have another threshold than the page's. |
+| Can a version sound in an area? | Bounds on 16 tiles: the highest of the new zones against the lowest of those sent. It errs only toward writing. | The former 81 points miss residents between them. |
+| When do the other versions go out? | In the next heartbeat, which is brought forward for a first version. An alarm postpones the heartbeat. | A slow queue: at 2,000 writes a second it would send notices to a third of the pages just before their alarm (calculated). |
+| Small gateways | The delays shrink with the number of streams. | A fixed delay would cost a pilot of 300 pages 10 s, and save nothing. |
+| Bytes | An array of 224 to 323 bytes, for 556 to 655. | `compact` needs 1.25 s at 150 Mbit/s for one pass with four zones. Sending an area only its own zones would be wrong once the resident moves. |
+| Garbage collection | Collect and freeze after every 500 connections. | Collecting while idle still stalls an alert that arrives meanwhile. |
+
+Two cases needed more than "does the area grow". A page that joined after a version had expired has not sounded, so an expired version covers nothing. And a page that
+skips the rise during its alarm takes a version 30 s later for a second quake, so that write also carries the last earlier version. A test compares the sounds of 150 pages with
+those that they would make with every version. It found the second fault again when backups first dropped their expired versions unsent; every stream now gets the last one.
+
+A full collection remains, once in a million connections and never within 15 minutes of a warning.
+
+## Against 07bd3b8
+
+The method is in [the docs](../docs/fanout.md#one-cores-share-of-the-city). The commits alternated, three runs each, on a machine with a load of 25 to 60, so a core's speed varied
+by half. Each run had two large quakes and a small one. 07bd3b8 ran the same benchmark with its own frames, alarm rule and page.
+
+| p99, s, by quake | 07bd3b8 | Now | Minimum | Goal |
+|---|---|---|--:|--:|
+| Lossless | 1.55, 0.86, 0.67, 0.90, 1.72, 1.03 | **0.69, 0.58, 0.62, 0.86, 0.61, 0.90** | 0.6 | 0.4 |
+| 150 Mbit/s | 2.15, 8.08, over 20, 4.45, 7.13, 14.9 | 0.75, 0.67, 0.95, 0.69, 0.97, 0.90 | 1.0 | 0.8 |
+| Pages without an alarm 20 s after the last version, there | 0, 0, 640, 38, 0, 4 | 0 | | |
+| That, with a domain silent | Not run | 0.97, **1.08**, 0.93 | 1.0 | 0.7 |
+| That, with a domain killed | 2.39, 1.83, 3.20 | **1.27, 1.76, 1.05** | 1.0 | 0.7 |
+| Writes a page: large; small | 7.6-11.0; 3.1-9.2 | 1.7-2.1; 0-0.5 | 3.5; 1.2 | 2.5; 1 |
+| Versions received a page: large; small | 7.6-9.7; 3.2-8.3 | 3.4-3.7; 1.0-2.0 | | |
+| CPU seconds of a large quake | 5.0-8.6 | 1.4-2.7 | | |
+| Idle, cores | 0.08-0.10 | 0.15-0.20 | | |
+
+Writes and CPU time exclude an idle gateway's heartbeats, which now come every 10 s instead of 15. **The minimums for the lossless path and for a failed domain are missed.**
+
+On the lossless path, the p99 is the time of one write to each page: 0.51 to 0.76 s at the rates that the probes measured. The goal needs 82,000 writes a second. In a profile of
+the busy core, the kernel had 56%, Python 21%, and OpenSSL 19%. A third of the kernel's part is the interrupts that hand packets to the router's cores, which a real card would not need.
+
+In the three seconds after a kill, the dying process took a quarter of the core for 1 s to close its sockets, and the pages' three cores had no idle time for 1.75 s. Neither happens
+when a real site fails. How much of the miss they explain has not been separated.
+
+## Each change by itself
+
+Each row removes one change from the whole. One run of two quakes each, behind the bottleneck, against the 0.67 to 0.97 s above.
+
+| Without | p99, s | Other effect |
+|---|---|---|
+| Deferred versions | 1.04, 0.97 | 6.6 and 4.4 writes for 2.1 and 2.2; 6.1 and 3.6 CPU seconds for 1.5 and 1.9 |
+| The packed format | 2.28, 2.28 | 2.2 retransmissions a page in the first. The core was contended, and the probe had found no limit, so this overstates the gain. |
+| Pacing | [Its own entry](gateway-pacing.md) | |
+| Promoted backups | [Its own entry](failure-domains.md) | |
+| Frozen streams | Not run | A full pass over 16,400 streams takes 142 to 162 ms instead of 0.4 to 1.1 ms. |
+| Returning to the event loop after 64 writes, not 256 | 0.77, 0.81 and 0.68, 0.69, lossless, for the quakes that now take 0.67 to 0.90 and 0.62 | Within the noise |
+
+**No gain:** calling OpenSSL's write and read through `map` over a batch took 7.3 µs a stream against 6.8, and 6.6 with the private `_sslobj`.
