@@ -1,17 +1,19 @@
 """Later waves whose polarization, delay or amplitude alone suggests the wrong source."""
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from benchmarks.detection.waveform_picks import pick_blocks, sort_picks
 from benchmarks.quakes import identity, pairs
 from benchmarks.quakes.swarms import build_waveform_case
 from quakemesh.replay.engine import ReceivedPick, replay_picks
-from quakemesh.seismology.types import Observation
+from quakemesh.seismology.detector import Detector
+from quakemesh.seismology.types import Observation, PhaseHint
 from quakemesh.simulation.accelerograms.cases import build_quake
 from quakemesh.simulation.city import generate_city_in_area
-from tests.seismology.networks import ORIGIN_TIME, draw_stations
-from tests.seismology.test_identity import add_quake, build_signals
+from tests.seismology.networks import ORIGIN_TIME, draw_stations, stream_observations
+from tests.seismology.test_identity import add_quake, build_signals, observe_polarized_wave
 
 
 def test_three_quakes_6_s_apart_in_a_picks_file_get_three_ids():
@@ -60,3 +62,13 @@ def test_small_quake_that_shares_the_id_of_its_foreshock_stays_under_m5():
     ]
     case = build_waveform_case("foreshock", 38, city, quakes)
     assert max(alert.solution.magnitude for alert in replay_picks(case.stations, case.picks)) < 5.0
+
+
+@pytest.mark.parametrize("value", [-5, 0, 10**9])
+def test_certified_solution_with_absurd_uncertainties_does_not_hide_a_much_later_quake(value):
+    stations = draw_stations(20, side_km=15)
+    first_wave = observe_polarized_wave(stations, 0.0, 0.2, PhaseHint.P)
+    (first,) = stream_observations(Detector(stations, np.arange(20)), first_wave)
+    detector = Detector(stations, np.arange(20))
+    detector.set_known_events([replace(first.solution, horizontal_uncertainty_km=value, site_count=value)])
+    assert len(stream_observations(detector, observe_polarized_wave(stations, 45.0, 0.3, PhaseHint.P))) == 1

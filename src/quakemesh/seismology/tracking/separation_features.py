@@ -142,10 +142,10 @@ class LaterWave:
             "leading_share": np.mean(self._times < arrivals - _LEAD_S_MIN),
             "expected_s_delay": math.asinh(S_MINUS_P_S_PER_KM * _compute_path_km(earlier, onset)),
             "s_delay_max": math.asinh(compute_s_delay_s_max(earlier)),
-            "uncertainty": math.log(earlier.horizontal_uncertainty_km + 0.1),
+            "uncertainty": math.log(max(earlier.horizontal_uncertainty_km, 0.0) + 0.1),
             "magnitude": earlier.magnitude,
             "magnitude_uncertainty": earlier.magnitude_uncertainty,
-            "site_count": math.log1p(earlier.site_count),
+            "site_count": math.log1p(max(earlier.site_count, 0)),
         }
         return {f"{prefix}_{name}": value for name, value in features.items()}
 
