@@ -22,7 +22,7 @@ from quakemesh.seismology.quorum import fits_one_footprint
 from quakemesh.warning.state import AlertVersion
 from quakemesh.warning.tables import WarningTable
 
-FAULTS = ("missed", "late", "doubled", "merged", "drifted", "cancelled")
+FAULTS = ("missed", "late", "doubled", "merged", "drifted", "cancelled", "overstated")
 P_WINDOW_S = (-0.15, 1.0)
 LATENCY_S_MAX = 1.3
 """From the emission of the qualifying pick. The picker and the committee need the rest of promise 3."""
@@ -105,6 +105,25 @@ def run_seed(family, node_counts, seed):
     return len(case.quakes), list_faults(case, replay_case(case))
 
 
+def is_overstated(case, alerts):
+    """Return whether an ID is over 1 above the largest true magnitude, 2 s or more after it began."""
+    limit, events = max(truth.quake.magnitude for truth in case.quakes) + 1.0, defaultdict(list)
+    for alert in alerts:
+        events[alert.event_id].append(alert)
+    return any(
+        alert.solution.magnitude > limit
+        for versions in events.values()
+        for alert in versions
+        if alert is versions[-1] or alert.issued_time > versions[0].issued_time + 2.0
+    )
+
+
+def score_seed(family, node_counts, seed):
+    case = generate_case(family, node_counts, seed)
+    alerts = replay_case(case)
+    return len(case.quakes), list_faults(case, alerts) + [(0, "overstated")] * is_overstated(case, alerts)
+
+
 def main(
     families: list[str],
     nodes: tuple[int, int] = (10, 150),
@@ -115,7 +134,7 @@ def main(
     print("| Family | Quakes | Due |", " | ".join(map(str.capitalize, FAULTS)), "| First failing seeds |")
     print("|---|--:|--:|" + "--:|" * len(FAULTS) + "---|")
     for family in families:
-        outcomes = map_seeds(run_seed, (family, nodes), first_seed, seeds, workers)
+        outcomes = map_seeds(score_seed, (family, nodes), first_seed, seeds, workers)
         counts = Counter(name for _, faults in outcomes.values() for _, name in faults)
         failing_seeds = [
             seed for seed, (_, faults) in outcomes.items() if any(name in FAULTS for _, name in faults)

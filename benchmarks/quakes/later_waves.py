@@ -8,6 +8,8 @@
 | `regional` | Short wave packets | One, 30 to 300 km away |
 | `regional-pair` | The same | One, 30 to 150 km away, and 8 to 45 s later one there or nearer |
 | `shallow` | The same, and in half of the quakes a horizontal P wave | Two or three, 4 to 45 s apart |
+
+The amplitudes of wave packets are random, so their magnitudes mean nothing.
 """
 
 import numpy as np

@@ -113,13 +113,12 @@ def generate_pick_case(family, node_counts, seed):
     return QuakeCase(StationTable.from_stations(city.stations), city, picks, truths)
 
 
-def find_phase(case, track):
-    """Return the index of the quake that has most of the picks of `track` in one phase, and that phase.
+def find_phase(case, detection):
+    """Return the index of the quake that has most of the picks of `detection` in one phase, and that phase.
 
     Other picks are the `coda` of the latest quake that has arrived, whose index is -1 if none has.
     """
-    observations = track.detection.observations
-    nodes, times = np.array([(item.node_index, item.arrival_time) for item in observations]).T
+    nodes, times = np.array([(item.node_index, item.arrival_time) for item in detection.observations]).T
     shares, latest_index = {}, -1
     for index, truth in enumerate(case.quakes):
         for phase, arrivals, (start_s, end_s) in (
@@ -145,7 +144,9 @@ def record_views(rng, case, views):
         review_identity(tracker, track, now)
         if track.is_reported and not was_reported:
             # A burst that is confirmed with the first picks of a quake warns of that quake.
-            causes[track] = max(find_phase(case, track)[0], 0 if now > case.quakes[0].p_times.min() else -1)
+            causes[track] = max(
+                find_phase(case, track.detection)[0], 0 if now > case.quakes[0].p_times.min() else -1
+            )
 
     def find_cause(quake):
         if quake.track is not None:
@@ -154,7 +155,7 @@ def record_views(rng, case, views):
         return causes[tracks[0]]
 
     def record_review(tracker, track, quakes):
-        index, phase = find_phase(case, track)
+        index, phase = find_phase(case, track.detection)
         if index < 0 or index in map(find_cause, quakes):
             label = "known"
         elif phase == "coda":

@@ -42,7 +42,7 @@ def draw_file_views(rng, case):
     picks = list_file_picks(case.picks)
     if rng.random() < 0.75:
         picks = [pick._replace(observation=_strip_observation(pick.observation)) for pick in picks]
-    return [_build_view("file", picks, _find_nearest_nodes(rng, case.stations, _NODE_COUNT_MAX))]
+    return [_build_view("file", picks, find_nearest_nodes(rng, case.stations, _NODE_COUNT_MAX))]
 
 
 def run_views(case, views):
@@ -82,7 +82,7 @@ def _build_view(name, picks, nodes, is_live=None):
     return View(name, nodes, is_live, [pick for pick in picks if pick.observation.node_index in senders])
 
 
-def _find_nearest_nodes(rng, stations, count):
+def find_nearest_nodes(rng, stations, count):
     center = rng.integers(len(stations.latitude))
     position = stations.latitude[center], stations.longitude[center]
     return np.sort(compute_distance_km(stations.latitude, stations.longitude, *position).argsort()[:count])
@@ -92,7 +92,7 @@ def _draw_fragment(rng, case):
     node_count = len(case.stations.site_index)
     count = min(max(round(node_count * rng.uniform(0.2, 1.2)), _FRAGMENT_NODE_COUNT_MIN), _NODE_COUNT_MAX)
     if rng.random() < 0.5 or node_count > _NODE_COUNT_MAX:
-        view = _build_view("fragment", case.picks, _find_nearest_nodes(rng, case.stations, count))
+        view = _build_view("fragment", case.picks, find_nearest_nodes(rng, case.stations, count))
     else:
         view = _build_view("fragment", case.picks, np.arange(node_count), rng.permutation(node_count) < count)
     if rng.random() < 0.2:
