@@ -39,7 +39,11 @@ class FaultyPickLog(PickLog):
         super().__init__(directory)
 
     def append_records(self, records):
-        self._call_disk(super().append_records, records)
+        self._call_disk(self._append_picks, list(records))
+
+    def _append_picks(self, picks):
+        super().append_records(picks)
+        self._node.written_picks.update(picks)
 
     def read_batch(self, *arguments):
         return self._call_disk(super().read_batch, *arguments)
@@ -61,6 +65,7 @@ class Node:
     def __init__(self, network, node_index, directory):
         self._network, self._node_index, self._directory = network, node_index, directory
         self.stack, self.fault, self.saved_picks = contextlib.AsyncExitStack(), "none", []
+        self.written_picks = set()
         self.is_responsive = threading.Event()
         self.is_responsive.set()
 
@@ -187,5 +192,7 @@ async def test_every_saved_pick_is_catalogued_once(tmp_path, request, database_u
         await catalog.restart_catalog()
         saved_picks = [pick for node in nodes for pick in node.saved_picks]
         print(f"saved_pick_count={len(saved_picks)}")
-        assert await network.fetch_pick_keys() == network.get_pick_keys(saved_picks)
+        # A node that stops after an "error after the write" has a pick that it never acknowledged.
+        unacknowledged = {pick for node in nodes for pick in node.written_picks}.difference(saved_picks)
+        assert await network.fetch_pick_keys() == network.get_pick_keys([*saved_picks, *unacknowledged])
         assert await network.fetch_pick_keys(conflicting="true") == []
