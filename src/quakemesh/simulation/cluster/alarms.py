@@ -10,8 +10,9 @@ import numpy as np
 
 from quakemesh.formats.csv_table import format_rows, write_table
 from quakemesh.formats.timestamps import format_time
+from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.ground_motion import compute_intensity
-from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray
+from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, Station
 from quakemesh.simulation.checker.detection import could_receive_alert
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
 from quakemesh.simulation.checker.measurements import summarize_values
@@ -20,6 +21,7 @@ from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.compaction import unpack_columns
 from quakemesh.simulation.cluster.run_history import RecordedRun
 from quakemesh.simulation.plan import Plan
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
 STRONG_INTENSITY_MIN = 5.0
 """From this true intensity, a receiver needs the alarm."""
@@ -41,7 +43,8 @@ _COLUMNS = (
 class QuakeAlarms:
     """The arrays have one element for each node and then each subscriber. No alarm is an infinite time.
 
-    `issue_times` has the first receipt, by anyone, of the version that sounded.
+    `issue_times` has the first receipt, by anyone, of the first version that was to alarm the receiver.
+    A slow gateway skips that version, and its delay must not count as the decision's.
     """
 
     def __init__(self, quake: QuakeTruth, intensities: FloatArray, s_arrival_times: FloatArray) -> None:
@@ -57,6 +60,18 @@ class QuakeAlarms:
     def add_alarms(self, rows: IndexArray, times: FloatArray, event_id: str, version: int) -> None:
         np.minimum.at(self.alarm_times, rows, times)
         np.minimum.at(self.issue_times, rows, self._version_times.get((event_id, version), times))
+
+    def add_skipped_versions(self, stations: Sequence[Station], home_nodes: IndexArray) -> None:
+        latitudes, longitudes = np.array([(item.latitude, item.longitude) for item in stations]).T
+        alerts = {(item.alert.event_id, item.alert.version): item.alert for item in self.quake.receipts}
+        due_times = np.full(len(stations), math.inf)
+        for key, alert in alerts.items():
+            if alert.status == "active" and alert.alarm_area:
+                intensities = compute_area_intensity(alert.alarm_area, latitudes, longitudes)
+                is_due = intensities >= DEFAULT_ALARM_INTENSITY
+                np.minimum(due_times, self._version_times[key], out=due_times, where=is_due)
+        is_alarmed = np.isfinite(self.alarm_times)
+        np.minimum(self.issue_times, due_times[home_nodes], out=self.issue_times, where=is_alarmed)
 
 
 def collect_alarms(run: RecordedRun, truth: GroundTruth) -> list[QuakeAlarms]:
@@ -81,6 +96,8 @@ def collect_alarms(run: RecordedRun, truth: GroundTruth) -> list[QuakeAlarms]:
                 rows[is_alarm], times_ms[is_alarm] / 1000, delivered.event_id, delivered.version
             )
             alarms.has_alert[rows] = True
+    for alarms in quakes:
+        alarms.add_skipped_versions(run.plan.world.stations, home_nodes)
     return quakes
 
 
