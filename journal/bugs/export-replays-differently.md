@@ -18,6 +18,9 @@ associator whose proposal became the first alert, and `replay --evaluations` run
 remaining difference that was traced (0.02 and 0.13 km). The export now has the column `input_index`, by which `replay` breaks ties.
 Sorting the inputs in the live detector instead would have changed live decisions for the sake of a report.
 
+**Microseconds did not suffice either.** A live detector runs exactly when its next search is due, so the rounded time could be 0.24 µs too early. The replay then searched 20 ms later, and all its further searches
+had another phase: 0.59 in magnitude in one test. A search is now due 2 µs earlier.
+
 **Cost:** Up to 6 kB in a snapshot.
 
 **Test:** `test_replay_of_an_export_has_the_order_of_the_detector_input` and the unaided replays in `tests/catalog/test_event_export.py`. The other tests there no longer need their fixture that aligned the times.

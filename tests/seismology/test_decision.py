@@ -87,3 +87,13 @@ def test_weights_are_those_of_the_features_that_the_fit_records():
     names = [name for name in table.dtype.names if name not in LABEL_NAMES]
     assert names == load_model(CODA_WEIGHTS_PATH).feature_names
     assert [name for name in names if not name.startswith("earlier_")] == load_model().feature_names
+
+
+def test_search_is_due_at_its_time_rounded_to_a_microsecond():
+    detector = Detector(draw_stations(600, 10.0), np.arange(600))
+    for observation in draw_simultaneous_picks(600, 0.05, seed=0):
+        detector.add_observation(observation)
+    detector.evaluate(ORIGIN_TIME + 3)
+    next_time = ORIGIN_TIME + 3.1
+    assert detector.evaluate(next_time - 1e-3).rejection is None
+    assert detector.evaluate(next_time - 1e-6).rejection is not None

@@ -33,6 +33,8 @@ _LIVENESS_LOOKBACK_S = 6.0
 _SEARCH_INTERVAL_AGE_SHARE = 0.04
 _RETRY_INTERVAL_S = 0.1
 _RETRY_DURATION_S = 1.5
+# A live detector runs exactly when a search is due, and an export rounds that time to a microsecond.
+_TIME_TOLERANCE_S = 2e-6
 _STORM_DURATION_S = 5.0
 _GROWTH_DURATION_S_MAX = 15.0
 
@@ -155,7 +157,7 @@ class Detector:
         review_time = self._review_shaken_sites(now)
         self._move_focus(new_rows, now)
         next_time = self._refused_time + self._search_interval_s
-        if not self._refused_time <= now < next_time:
+        if not self._refused_time <= now < next_time - _TIME_TOLERANCE_S:
             next_time = now + _RETRY_INTERVAL_S
             self._refusal = self._search_foci(now)
             self._refused_time = now if self._refusal else -math.inf
