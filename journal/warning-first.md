@@ -101,6 +101,22 @@ Each mode was disabled in turn. The table has the mean seconds from the qualifyi
 
 The last two gain nothing here. They were written for large and overloaded networks, which this did not cover, so they stay.
 
+## Dense faults
+
+Seeds 801 to 807, with 1,000 nodes, 40 on a core and the present model, for 8 s from the first P wave. Each cell is one run before and one after, and includes that day's other changes.
+
+| Fault | Qualifying pick to the slower side's alert, s | First P to 99% alarmed, s | Datagrams a node |
+|---|---|---|---|
+| All aggregators killed | 0.45, 0.51 | 1.34, 1.29 | 96, 107 |
+| All associators killed | 0.50, 0.51 | 1.54, 1.13 | 67, 45 |
+| Two committee members paused | 0.33, 0.31 | 1.60, 1.20 | 61, 42 |
+| Three killed | 0.51, 0.47 | 2.34, 1.38 | 105, 51 |
+| All five killed | 0.42, 0.41 | 1.57, 1.17 | 101, 55 |
+| Partition by geography | 0.79, **1.02** | 2.02, 1.47 | 148, 128 |
+| Partition by provider | **2.36, 2.64** | 3.40, 3.58 | 325, 325 |
+
+The partition by provider breaks the 1.5 s promise before and after.
+
 ## Random faults
 
 On 24 fresh seeds (94360000 on), no run broke a promise before or after. The qualifying pick to the alert took p50 0.31 s before and 0.29 s after, and at most 0.80 s in both, in 37 samples. These networks have 30 to 400
