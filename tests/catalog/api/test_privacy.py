@@ -15,6 +15,7 @@ from quakemesh.catalog.server import build_app
 from support.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME, SOLUTION, Network
 
 PATH_VALUES = {
+    "cursor": "0-0",
     "event_id": "e1",
     "node_index": 0,
     "magnitude": "all",
