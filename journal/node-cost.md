@@ -108,7 +108,17 @@ The scaled run of all three large quakes, seed 41001, alternating. The later com
 | Nodes warned over 2 s late | 219; 303 | None; every check passed |
 | An ordinary node's CPU time in a quake's first 14 s, ms | 61.0; 57.9 | 48.3; 48.2 |
 
-The median alarm did not move, although the picks are no longer late, so it waits for something other than the nodes' processors.
+There, the median alarm did not move. In the full run on 32 idle cores, it did. The commits alternated, and the later one has all changes to the product and to the stand-in:
+
+| | 07bd3b8 | `bc4d828` |
+|---|---|---|
+| Runs that passed every check | 0 of 3 | 3 of 3 |
+| First P to the alarm, p50 (target: 1.3), s | 2.34, 2.16, 2.45 | 1.64, 1.94, 1.52 |
+| p99, s | 4.32, 4.12, 4.39 | 2.46, 3.19, 2.38 |
+| Alarmed after the S wave | 16,096; 4,913; 10,454 | 64; 674; 66 |
+| From a wave to its pick, p50, s | 2.09, 2.05, 1.89 | 0.32, 0.47, 0.30 |
+
+The second run of `bc4d828` had the most contended host. These runs do not separate the product's gain from the stand-in's.
 
 **An ordinary node's cost was not halved.** In simultaneous runs of 130 nodes, its time in a quake's first 14 s fell from 59.2 to 48.9 ms through the synthesis, the picker, the block path and the clocks.
 In another, the picker alone took it from 59.8 to 56.0, and the block path with the clocks to 53.3.
