@@ -82,7 +82,7 @@ All three rules ran in replay on the same picks: the release with its own detect
 Bold values are worse than the release's. **The late alarms of real records had been a small sample:** on 72 and 216 cases, the first rule had fewer than the release. Its needless alarms for M3.5 to M5 were
 real (10.0 against 7.5% in training, and 6.9% now). In small networks, the price of removing them is 0.05 to 0.25 s at the median.
 
-Among 38,000 nodes the release was not run. The cells are the first rule → this one, in replay.
+Among 38,000 nodes the cells are the first rule → this one, in a replay of the first 3.5 s (6 s for outside and real quakes).
 
 | Quakes (cases) | p50 / p99, s | Late or never, % | Needless, % |
 |---|---|---|---|
@@ -93,6 +93,19 @@ Among 38,000 nodes the release was not run. The cells are the first rule → thi
 | M2.5 to M3.5 (8) | | | 0.1 → 0 |
 | Outside (4) | 1.36 / 2.21 → 1.26 / 1.70 | 0 | |
 | Real (12) | 0.86 / 2.29 → **1.10 / 3.40** | 0.4 → 0.3 | 0.5 |
+
+The release ran only on the moderate quakes. For those 8 of M3.5 to M5, it had **2.1% needless alarms**, and 7.8% late ones. So in the city, both rules trade late alarms for needless ones.
+
+Further test seeds, from 100, were first run after the last change, for 4 s each. A needless alarm after that time is not counted.
+
+| Quakes (cases) | p50 / p90 / p99, s | Late or never | Needless (worst quake) | Target |
+|---|---|--:|--:|---|
+| M6+ ruptures (39) | 1.10 / 1.49 / 1.81 | 0% | 0% | 1.15 / 2.8 s and 0.5% |
+| M6+, impulsive (12) | 1.08 / 2.26 / 2.42 | 0.2% | 0% | |
+| M3.5 to M5 (45) | 0.94 / 1.23 / 3.04 | 0.8% | **8.1%** (71%) | 7.5%, **missed** |
+| M2.5 to M3.5 (12) | | | 0% (0%) | 0.8% (10%) |
+
+These did not run through the mesh. With its 0.02 to 0.1 s, the median is at or slightly above the target.
 
 The virtual mesh adds 0.02 to 0.05 s to replay at the median (336 pilots, and 12 ruptures of M6+ among 1,000 nodes).
 
