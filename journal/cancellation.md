@@ -23,3 +23,22 @@ all refuted it did not agree, and nothing was cancelled. They now match by time 
 The thresholds were set from the attenuation relation and were not tuned. On tuning seeds they cancelled 19 of 23 forced
 burst alerts, and none of over 1,100 generated quakes. No event of the Italy and Ridgecrest picks (512 and 423) was cancelled.
 Looser limits for noise that covers several neighborhoods were not tried.
+
+## Rates before release 0.2.0
+
+The decision rule passes too few false alerts to count, so `cancellation NAME --seeds 50` replaces it with one that
+accepts any 12 picks. With 1,000 nodes:
+
+| Noise | Events cancelled | Seconds after the alert, p50/max |
+|---|---|---|
+| `burst` | 43 of 49 | 5.8/9.4 |
+| `3-bursts` | 26 of 72 | 7.6/10.1 |
+| `power-dip` | 30 of 44 | 4.3/5.4 |
+| `sonic-boom` | 3 of 11 | 6.1/7.7 |
+| `power-return` | 0 of 28 | |
+| `thunder` | 1 of 19 | 9.8/9.8 |
+
+Of the last three, which keep triggering new sites, 7% are cancelled, because a real quake might be among those picks.
+
+None of 115 real quakes was cancelled (`cancellation quakes --seeds 20`). They include quakes of M1.5 to M3.5, and quakes that cut off 70% or more of the
+nodes within 1.5 s.

@@ -100,5 +100,5 @@ Each cell is missed, late and second IDs.
 No single rule causes more than 2 of the 16 misses. The other five rules are for sideways or failing sensors, bursts ahead of a quake, regional S waves and several districts, which these cases
 hardly have, or they overlap with others. So none was deleted.
 
-**A fitted score was not built.** Of the misses of `pair` and `sequence` that had a confirmed wave, most were absorbed by both `_may_continue_rupture` and `_fits_phase`, 2 to 7 s after
+**[A fitted score](separation-score.md) later replaced the rules, and this script.** The reason for not building it then: of the misses of `pair` and `sequence` that had a confirmed wave, most were absorbed by both `_may_continue_rupture` and `_fits_phase`, 2 to 7 s after
 the first onset, where a rupture with a weak start looks the same. A score would have to gain there, and be trained on failovers and partitions too.

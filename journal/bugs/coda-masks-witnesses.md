@@ -8,7 +8,7 @@
 - **Tried:** the table has the variants. Without the limit of 500 sites, a pair of quakes under 6,000 nodes got a third ID. A quarter of the coda rate for
   vertical picks made 14 second quakes worse and 9 better.
 - **Open:** the weights were fitted with that silence, and were not fitted again.
-- **Test:** `tests/seismology/test_coda.py`. The cost is an expected failure in `test_open_faults.py`.
+- **Test:** `tests/seismology/test_coda.py`. The cost is a case in `test_open_faults.py`, which passes since [the score of separation](../separation-score.md).
 
 | 230 seeds each of `overlaps` and `coda-noise`, from 1010000 | Missed of 1,716 | Late | Buses of 2,678 | Other noise of 1,619 |
 |---|--:|--:|--:|--:|

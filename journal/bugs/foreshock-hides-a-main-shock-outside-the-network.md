@@ -11,10 +11,12 @@
   if it had 0.85 of the first P wave's frequency. A reviewing tester (a model) varied the frequencies, which the tests had fixed: it hid 17 of 150 local
   main shocks, and doubled 33 of 200 regional quakes. That tester's two cases now pass on real nodes, in 2 of 2 runs each.
 - **Open:** sensors on their side: 15 of 150 new pairs, after [a comparison of the moveouts](s-wave-taken-for-p.md) that the table below predates. Within 15 s, a horizontal P wave shares the foreshock's ID and raises its alert.
-- **Test:** `tests/seismology/test_regional_s_delay.py`. The sideways case is an expected failure in `test_open_faults.py`.
+- **Test:** `tests/seismology/test_regional_s_delay.py`. The sideways case is in `test_separation.py`.
 
 | Main shocks 15 to 36 s after a foreshock, 150 new seeds each | Late or missed before | Now |
 |---|--:|--:|
 | Horizontal P wave, within about 8 km of the network's center | 15 | 2 |
 | The same, 10 to 30 km away | 63 | 2 |
 | Up to 45 km away, with 40 to 90% of the sensors on their side | 40 | **31** |
+
+The rules above have since been replaced by [one fitted score](../separation-score.md), which has the present rate for sensors on their side.

@@ -15,3 +15,5 @@
 - **Open:** a quake within about 5 s of a nearby one, or after one whose S wave few nodes picked. A shared ID can overstate the magnitude: a reviewing
   tester (a model) saw an M3.4 that followed an M2.6 by 4 s published as M5.3 to M5.7 for 6 s. [Masked sites](coda-masks-witnesses.md) can still delay a weak quake.
 - **Test:** `tests/seismology/test_identity.py`, with expected failures there and in `test_open_faults.py`.
+
+The rules above have since been replaced by [one fitted score](../separation-score.md). The cases of `test_identity.py` and the three quakes in a picks file now pass.

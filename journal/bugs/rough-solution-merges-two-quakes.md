@@ -14,3 +14,5 @@
 - **Test:** `tests/mesh/test_event_merging.py`, with one expected failure, `tests/warning/test_tables.py` and `tests/catalog/review/test_duplicates.py`.
 
 A gateway applies the same rule to the quakes in its restored history: `test_well_located_quake_sounds_after_a_restored_rough_one`.
+
+The limit of 4 km has since become [the later solution's own distance](../separation-score.md#merges-of-rough-solutions). The expected failure is now one located to 25 km.
