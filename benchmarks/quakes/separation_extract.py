@@ -26,11 +26,12 @@ from quakemesh.seismology.tracking.tracker import Tracker
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.accelerograms.cases import QuakeCase, TrueQuake, build_quake
 from quakemesh.simulation.pick_generator.batch import merge_batches
-from quakemesh.simulation.pick_generator.cases import EVENT_TIME, NOISE_SOURCES
+from quakemesh.simulation.pick_generator.cases import EVENT_TIME, NOISE_SOURCES, QUAKE_CASES
+from quakemesh.simulation.pick_generator.cases import generate_case as generate_named_case
 from quakemesh.simulation.pick_generator.noise import draw_log_uniform, generate_background
 from quakemesh.simulation.pick_generator.quakes import compute_travel_times, draw_crust, generate_quake_picks
 
-PICK_FAMILIES = ("picks", "city-pair", "distant")
+PICK_FAMILIES = ("picks", "city-pair", "generated", "distant")
 TRAINING_CASES = (
     *((family, (8, 80), range(2000, 2300)) for family in ("real", "inside", "outside", "shallow")),
     *((family, (8, 80), range(2000, 2300)) for family in ("real-pair", "rupture-pair", "regional-pair")),
@@ -55,6 +56,7 @@ TRAINING_CASES = (
     ("detached", (150, 400), range(4000, 4006)),
     ("picks", (20, 600), range(2000, 2280)),
     ("city-pair", (4000, 14_000), range(2000, 2130)),
+    ("generated", (30, 4000), range(2000, 2698)),
     ("distant", (50, 2500), range(2000, 2080)),
 )
 """A family, the range of its node counts, and seeds. With `+file`, a case is only run as a picks file."""
@@ -80,6 +82,23 @@ class Review(NamedTuple):
     features: list[dict]
 
 
+def convert_generated_case(rng, node_count, seed):
+    """Return one of the generator's `QUAKE_CASES`, mostly as a picks file. Its times of S are approximate."""
+    city = build_city(node_count, rng.choice(["citywide", "citywide", "district"]), seed)
+    name = rng.choice([*QUAKE_CASES, *["foreshock", "aftershock", "two-quakes"] * 2])
+    case, truths = generate_named_case(name, city, seed), []
+    for quake, _, p_picks, _ in case.quakes:
+        east_km, north_km = city.projection.to_km(quake.latitude, quake.longitude)
+        paths_km = np.hypot(np.hypot(city.east_km - east_km, city.north_km - north_km), quake.depth_km)
+        picked_s = p_picks.arrival_times - quake.origin_time
+        slowness = np.median(picked_s / paths_km[p_picks.node_indexes]) if len(picked_s) else 1 / 6
+        times = quake.origin_time + np.outer([1.0, 1.75], slowness * paths_km)
+        times[0, p_picks.node_indexes] = p_picks.arrival_times
+        truths.append(TrueQuake(name, quake, *times, None, []))
+    picks = list_picks(case.picks, seed % 6 == 0, seed)
+    return QuakeCase(StationTable.from_stations(city.stations), city, picks, truths)
+
+
 def generate_pick_case(family, node_counts, seed):
     """Return one or two quakes from the pick-level generator, whose picks have no polarization.
 
@@ -88,6 +107,8 @@ def generate_pick_case(family, node_counts, seed):
     rng, city = np.random.default_rng([seed, *family.encode()]), draw_network(seed, *node_counts)
     if family == "distant":
         return generate_distant_case(city, seed)
+    if family == "generated":
+        return convert_generated_case(rng, len(city.stations), seed)
     if is_city := family == "city-pair":
         city = build_city(len(city.stations), "citywide", seed)
     crust, truths, batches = draw_crust(rng), [], [generate_background(rng, city, 0.0, 2 * EVENT_TIME)]
@@ -183,8 +204,9 @@ def record_views(rng, case, views):
 def record_case(case, family, seed, is_file_only):
     """Return the reviews of each run of `case`."""
     rng = np.random.default_rng([seed, *family.encode(), *b"views"])
-    runs = [] if is_file_only else [draw_live_views(rng, case)]
-    if is_file_only or (family != "city-pair" and rng.random() < _FILE_SHARE):
+    options = {"node_count_max": 1200} if family == "generated" else {}
+    runs = [] if is_file_only else [draw_live_views(rng, case, **options)]
+    if is_file_only or (family not in ("city-pair", "generated") and rng.random() < _FILE_SHARE):
         runs.append(draw_file_views(rng, case))
     return [record_views(rng, case, views) for views in runs]
 

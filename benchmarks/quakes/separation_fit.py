@@ -22,8 +22,8 @@ from quakemesh.seismology.classification.model import Model
 from quakemesh.seismology.tracking.separation import LOG_ODDS_MIN, WEIGHTS_PATH
 
 NETWORK_COUNT = 4
-HIDDEN_SIZES = (32, 16)
-STEP_COUNT = 4000
+HIDDEN_SIZES = (48, 16)
+STEP_COUNT = 5000
 BATCH_ROW_COUNT = 1536
 BATCH_WAVE_COUNT = 256
 LEARNING_RATE = 0.006

@@ -30,10 +30,10 @@ class View(NamedTuple):
     picks: list
 
 
-def draw_live_views(rng, case):
+def draw_live_views(rng, case, node_count_max=_REFERENCE_NODE_COUNT_MAX):
     """Return the view of the whole network, and one of a district, a partition or a failover."""
     node_count = len(case.stations.site_index)
-    nodes = np.sort(rng.permutation(node_count)[:_REFERENCE_NODE_COUNT_MAX])
+    nodes = np.sort(rng.permutation(node_count)[:node_count_max])
     return [_build_view("live", case.picks, nodes), _draw_fragment(rng, case)]
 
 
