@@ -12,4 +12,4 @@
 - **Open:** a quake that seems over five times too near, such as a short pulse from 280 km, and an S wave whose onset is vertical.
 - **Test:** `tests/seismology/test_regional_s_delay.py`, and two expected failures in `test_open_faults.py`.
 
-The rules above have since been replaced by [one fitted score](../separation-score.md). The vertical S wave now passes, in `test_separation.py`.
+The rules above have since been replaced by [one fitted score](../separation-score.md). Both expected failures remain.

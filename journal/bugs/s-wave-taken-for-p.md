@@ -28,4 +28,4 @@
 | Picks files, missed and late: 485 quakes of `swarm` | 38, 48 | 35, 43 |
 | Picks files, second IDs: 450 single quakes | 11 | 12 |
 
-The rules above have since been replaced by [one fitted score](../separation-score.md). Of the open cases, only `outside` 8100037 still fails.
+The rules above have since been replaced by [one fitted score](../separation-score.md). Of the open cases, `outside` 8100037 and `real` 7700047 still fail.

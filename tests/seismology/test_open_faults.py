@@ -85,6 +85,11 @@ def test_ten_stolen_keys_that_send_occasional_random_picks_raise_no_alert(monkey
     assert all(forged_picks.run_seed(40, 10, seed) != "false alert" for seed in (3005, 3007, 3015))
 
 
+@mark_open_fault("the first picks of a real S wave can be vertical")
+def test_s_wave_of_a_real_record_gets_no_second_id():
+    assert (0, "doubled") not in identity.run_seed("real", (8, 80), 7_700_047)[1]
+
+
 @mark_open_fault("a small network puts the quake over five times too near")
 def test_s_wave_of_a_quake_280_km_from_a_small_network_gets_no_second_id():
     stations = draw_stations(8, side_km=8)

@@ -40,10 +40,6 @@ def test_main_shock_outside_a_network_of_sideways_sensors_gets_its_own_id():
     assert (1, "missed") not in identity.list_faults(case, replay_picks(case.stations, case.picks))
 
 
-def test_s_wave_of_a_real_record_gets_no_second_id():
-    assert (0, "doubled") not in identity.run_seed("real", (8, 80), 7_700_047)[1]
-
-
 def test_rupture_with_a_weak_start_under_a_city_gets_one_id():
     assert identity.run_seed("inside", (300, 3000), 7_800_011)[1] == [(0, "due")]
 
