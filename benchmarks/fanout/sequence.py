@@ -35,6 +35,7 @@ GATEWAY_COUNT = 4
 _FIRST_PORT = 8500
 _TIMEOUT_S = 1800.0
 _PAUSE_S = 8.0
+_IDLE_TIMEOUT_S = 60
 
 
 @dataclass(frozen=True)
@@ -62,6 +63,14 @@ def _read_usage(processes: Sequence[psutil.Process]) -> _Usage:
     cpu_s = sum(process.cpu_times().user + process.cpu_times().system for process in processes)
     write_count = sum(process.io_counters().write_count for process in processes)
     return _Usage(time.time(), cpu_s, write_count, read_tcp_counters().retransmitted_count)
+
+
+async def _wait_until_idle(processes: Sequence[psutil.Process]) -> None:
+    for _ in range(_IDLE_TIMEOUT_S):
+        cpu_s = _read_usage(processes).cpu_s
+        await asyncio.sleep(1)
+        if _read_usage(processes).cpu_s < cpu_s + 0.05:
+            return
 
 
 class _Run:
@@ -153,7 +162,7 @@ class _Run:
                 start = _read_usage(processes)
                 deliveries = await self._play_quake(versions_file, publish)
                 payloads += [encode_payload(delivery).decode() for delivery in deliveries]
-                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+                await _wait_until_idle(processes)
                 cpu_s = round(_read_usage(processes).cpu_s - start.cpu_s, 2)
                 print(json.dumps({"stage": "nats", "quake": versions_file.stem, "cpu_s": cpu_s}), flush=True)
             counts = (
