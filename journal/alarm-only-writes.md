@@ -42,6 +42,13 @@ by half. Each run had two large quakes and a small one. 07bd3b8 ran the same ben
 
 Writes and CPU time exclude an idle gateway's heartbeats, which now come every 10 s instead of 15. **The minimums for the lossless path and for a failed domain are missed.**
 
+A fourth run, after a repair of the pacer's estimate, gave 0.58 and 0.56 s lossless, **1.09** and 0.77 s behind the bottleneck, **1.10** s with a silent domain and **1.24** s with a killed one. So the
+bottleneck's minimum does not always hold either. In that run, nats-server was still writing when its measurement ended, after 17.5 and 13.8 CPU seconds, so the run exited 1 and
+those are lower limits. The gateways took 0.7 and 1.0, or 4.0 and 3.5 with their heartbeats: at most a quarter.
+
+An eighth of the city on real machines, whose tunnels and hypervisor left the gateways 40% of each core, alarmed 15,000 pages a second for each core. The first 1% of a version's
+alarms arrived within 0.3 s, so the delay was the pass itself.
+
 On the lossless path, the p99 is the time of one write to each page: 0.51 to 0.76 s at the rates that the probes measured. The goal needs 82,000 writes a second. In a profile of
 the busy core, the kernel had 56%, Python 21%, and OpenSSL 19%. A third of the kernel's part is the interrupts that hand packets to the router's cores, which a real card would not need.
 
@@ -57,7 +64,7 @@ Each row removes one change from the whole. One run of two quakes each, behind t
 | Deferred versions | 1.04, 0.97 | 6.6 and 4.4 writes for 2.1 and 2.2; 6.1 and 3.6 CPU seconds for 1.5 and 1.9 |
 | The packed format | 2.28, 2.28 | 2.2 retransmissions a page in the first. The core was contended, and the probe had found no limit, so this overstates the gain. |
 | Pacing | [Its own entry](gateway-pacing.md) | |
-| Promoted backups | [Its own entry](failure-domains.md) | |
+| Promoted backups, with a domain silent (one quake) | 1.50, against 0.93 to 1.10 | |
 | Frozen streams | Not run | A full pass over 16,400 streams takes 142 to 162 ms instead of 0.4 to 1.1 ms. |
 | Returning to the event loop after 64 writes, not 256 | 0.77, 0.81 and 0.68, 0.69, lossless, for the quakes that now take 0.67 to 0.90 and 0.62 | Within the noise |
 

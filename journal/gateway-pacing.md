@@ -27,6 +27,7 @@ The link carries 46,900 packets of 400 bytes a second. Rates are the sums of fou
    probes now have 1.5 times an alarm's bytes. On a link that limits packets, the first estimate is then too high, and the second corrects it.
 3. Dividing the retransmissions by the first copies alone counts the repeats' own losses twice. Probes of 55,000 and 65,000 gave limits of 40,600 and 30,000. As a share of all
    transmissions, the same counters give 42,000 and 38,600. The comparison in [alarm-only-writes.md](alarm-only-writes.md) predates this repair; its limits were 40,600 to 43,900.
+   Two later first probes gave 36,800 and 41,300. The former is 21% low, and cost a p99 of 1.09 s; each further probe would have raised it.
 
 ## The gain
 
@@ -35,5 +36,5 @@ retransmission, and a fast one the 1.18 s above.
 
 ## Limits
 
-A gateway is not paced until its first probe, at most a minute after it has 2,000 streams, nor on a path that narrows during a quake. When a domain fails, the others keep their own
+A gateway is not paced until its first probe, at most a minute after it has 2,000 streams, nor on a path that narrows during a quake. A path that limits packets needs two probes. When a domain fails, the others keep their own
 rates, although its share of a common link is free: they cannot tell whether the link is common. That makes their pass a third longer.
