@@ -15,6 +15,7 @@ from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
 from quakemesh.seismology.classification.model import Model
 from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S
 from quakemesh.seismology.tracking.events import is_same_quake
 from quakemesh.seismology.tracking.separation_features import KnownQuake, LaterWave
 from quakemesh.seismology.tracking.solutions import get_onset, mark_separation
@@ -28,6 +29,7 @@ LOG_ODDS_MIN = 1.0
 _RUPTURE_S_AT_M5 = 2.0
 _RUPTURE_DECADES_PER_MAGNITUDE = 0.45
 _RUPTURE_VELOCITY_KM_S = 3.0
+_GROWING_SHARE_MIN = 0.8
 
 
 def is_explained(
@@ -53,11 +55,14 @@ def _is_in_rupture(quake: KnownQuake, track: Track) -> bool:
     """
     first, second = quake.certified_solution or quake.solution, track.solution
     elapsed_s = track.onset.time - get_onset(quake.solution).time
-    if quake.track is None or not 0 < elapsed_s < compute_rupture_s(first.magnitude):
+    if quake.track is None or not (state := quake.track.get_state_before(track.onset.time)).is_sustained:
         return False
+    magnitude = first.magnitude
+    if state.record_duration_s >= DECAY_UPDATE_DURATIONS_S[0] and state.recent_share > _GROWING_SHARE_MIN:
+        # Shaking that is still at its peak after the time of a small quake makes the estimate a lower bound.
+        magnitude = max(magnitude, state.solution.magnitude + state.solution.magnitude_uncertainty)
     distance_km = compute_distance_km(first.latitude, first.longitude, second.latitude, second.longitude)
-    is_sustained = quake.track.get_state_before(track.onset.time).is_sustained
-    return is_sustained and bool(distance_km < _RUPTURE_VELOCITY_KM_S * elapsed_s)
+    return bool(distance_km / _RUPTURE_VELOCITY_KM_S < elapsed_s < compute_rupture_s(magnitude))
 
 
 def is_inseparable(known: Solution, later: Solution) -> bool:
