@@ -10,7 +10,7 @@ from nacl.signing import SigningKey
 from quakemesh.mesh.clock import Instant
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.protocol import roster_datagrams
-from quakemesh.protocol.roster import REVOCATION_GROUP_SIZE
+from quakemesh.protocol.roster import REVOCATION_GROUP_SIZE, Roster, build_roster
 from quakemesh.protocol.roster_datagrams import (
     MANIFEST_INDEX,
     BlockFragment,
@@ -199,6 +199,24 @@ def test_committee_gets_a_roster_first_while_many_peers_download_it():
         send_message(node, member, BlockRequest(1, (MANIFEST_INDEX, 0)))
     receivers = list(dict.fromkeys(datagram.peer for datagram in drain_fragments(node)))
     assert tuple(receivers[:5]) == FIRST.initial_epoch.members
+    assert last_peer not in receivers
+
+
+@pytest.mark.parametrize("is_committee_member_revoked", [True, False])
+def test_associators_get_a_roster_first_if_it_revokes_a_committee_member(is_committee_member_revoked):
+    revoked = {REVOKED, *FIRST.initial_epoch.members[:is_committee_member_revoked]}
+    members = build_members(MEMBER_COUNT, revoked)
+    roster = Roster(build_roster(NETWORK_SIGNING_KEY, members, 2, FIRST.initial_epoch), FIRST.current_key)
+    node, topology = start_node(roster, RECEIVER), roster.topology
+    excluded = {RECEIVER, *revoked, *FIRST.initial_epoch.members, *topology.committee_ranking}
+    ranking = topology.rank_associators(0)
+    # The default associators may be behind a partition, so a standby needs the roster too.
+    standby = next(peer for peer in ranking[3:] if peer not in excluded)
+    *peers, last_peer = [index for index in range(100) if index not in {*excluded, *ranking[:16]}]
+    for peer in (*peers, last_peer, standby):
+        send_message(node, peer, BlockRequest(2, (1, 2, 3, 4)))
+    receivers = [datagram.peer for datagram in drain_fragments(node)]
+    assert (receivers[0] == standby) == (standby in receivers) == is_committee_member_revoked
     assert last_peer not in receivers
 
 

@@ -170,13 +170,9 @@ class RosterExchange:
             raise VerificationError(f"the unknown member {contact.peer} requested the roster")
         if request.version != table.roster.version:
             return
-        # After a revocation of its signers, these must issue an alert again, and need the roster for that.
-        candidates = (
-            *self._chain.current.members,
-            *table.roster.topology.committee_ranking[:_CANDIDATE_COUNT],
-        )
+        is_urgent = self._is_request_urgent(contact.peer)
         budgets = [self._fragment_budget]
-        if contact.peer in candidates:
+        if is_urgent:
             # The common budget is charged too, so the total rate stays the same, but cannot refuse them.
             budgets.append(self._candidate_budget)
         for block_index in request.block_indexes:
@@ -196,7 +192,19 @@ class RosterExchange:
                 send = partial(self._channel.send_reply, contact, fragment)
                 # The key of the last fragment shows whether any of this block is still waiting.
                 key = (contact.peer, block_index, len(parts) - 1 - index)
-                self._sender.add_datagram(key, send, is_urgent=contact.peer in candidates)
+                self._sender.add_datagram(key, send, is_urgent)
+
+    def _is_request_urgent(self, peer: int) -> bool:
+        """After a revocation of its signers, an alert is issued and relayed again, which needs the roster."""
+        roster, committee = self._table.roster, self._chain.current.members
+        topology = roster.topology
+        if peer in committee or peer in topology.committee_ranking[:_CANDIDATE_COUNT]:
+            return True
+        if not any(map(roster.is_revoked, committee)):
+            return False
+        # An associator relays no emergency certificate while its roster lets revoked members form a majority.
+        district = topology.get_district(peer)
+        return district is not None and peer in topology.rank_associators(district)[:_CANDIDATE_COUNT]
 
     def _handle_fragment(self, contact: Contact, fragment: BlockFragment) -> None:
         download = self._download
