@@ -12,7 +12,7 @@ from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.types import Observation, PhaseHint
 from quakemesh.simulation.accelerograms.cases import build_quake
 from quakemesh.simulation.city import generate_city_in_area
-from tests.seismology.networks import ORIGIN_TIME, draw_stations, stream_observations
+from tests.seismology.networks import ORIGIN_TIME, build_stations, draw_stations, stream_observations
 from tests.seismology.test_identity import add_quake, build_signals, observe_polarized_wave
 
 
@@ -68,3 +68,25 @@ def test_certified_solution_with_absurd_uncertainties_does_not_hide_a_much_later
     detector = Detector(stations, np.arange(20))
     detector.set_known_events([replace(first.solution, horizontal_uncertainty_km=value, site_count=value)])
     assert len(stream_observations(detector, observe_polarized_wave(stations, 45.0, 0.3, PhaseHint.P))) == 1
+
+
+@pytest.mark.parametrize(
+    ("source_km", "delay_s", "quake_count"),
+    [((25.0, 0.0, 8.0), 3.5, 1), ((35.0, 5.0, 8.0), 2.5, 2), ((25.0, 0.0, 8.0), 15.0, 2)],
+)
+def test_wave_after_the_loss_of_the_first_sites_is_a_new_quake_unless_it_begins_with_the_p_wave(
+    source_km, delay_s, quake_count
+):
+    """The first case has the predicted onset, but the moveout of another hypocenter, as if mislocated."""
+    positions_km = np.random.default_rng(0).uniform(-5, 5, (40, 2))
+    positions_km[20:, 0] += 40
+    stations, node_indexes = build_stations(positions_km), np.arange(40)
+    detector = Detector(stations, node_indexes)
+    first_wave = observe_polarized_wave(stations, 0.0, 0.05, PhaseHint.P, (-4.0, 0.0, 3.0))
+    detector.set_live(node_indexes, node_indexes < 20)
+    first_picks = [item for item in first_wave if item.node_index < 20 and item.duration_s < 1]
+    assert len(stream_observations(detector, first_picks)) == 1
+    later_wave = observe_polarized_wave(stations, delay_s, 0.2, PhaseHint.P, source_km)
+    detector.set_live(node_indexes, node_indexes >= 20)
+    later_picks = [item for item in later_wave if item.node_index >= 20]
+    assert len(stream_observations(detector, later_picks)) == quake_count

@@ -16,7 +16,7 @@ from quakemesh.seismology.association.site_map import SiteMap
 from quakemesh.seismology.classification.model import Model
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S
-from quakemesh.seismology.tracking.events import is_same_quake
+from quakemesh.seismology.tracking.events import is_same_p_wave, is_same_quake
 from quakemesh.seismology.tracking.separation_features import KnownQuake, LaterWave
 from quakemesh.seismology.tracking.solutions import get_onset, mark_separation
 from quakemesh.seismology.tracking.track import Track
@@ -36,7 +36,7 @@ def is_explained(
     model: Model, sites: SiteMap, picks: PickBuffer, track: Track, quakes: Sequence[KnownQuake]
 ) -> bool:
     """Return whether one of `quakes` can have caused the picks of `track`, even after a clock step."""
-    if any(_is_in_rupture(quake, track) for quake in quakes):
+    if any(_is_in_rupture(quake, track) or _continues_lost_p_wave(quake, track) for quake in quakes):
         return True
     for clock_step_s in {0.0, track.clock_error_s}:
         wave = LaterWave(sites, picks, track, clock_step_s)
@@ -63,6 +63,19 @@ def _is_in_rupture(quake: KnownQuake, track: Track) -> bool:
         magnitude = max(magnitude, state.solution.magnitude + state.solution.magnitude_uncertainty)
     distance_km = compute_distance_km(first.latitude, first.longitude, second.latitude, second.longitude)
     return bool(distance_km / _RUPTURE_VELOCITY_KM_S < elapsed_s < compute_rupture_s(magnitude))
+
+
+def _continues_lost_p_wave(quake: KnownQuake, track: Track) -> bool:
+    """Return whether `track` begins with the P wave of `quake`, whose first sites are no longer live.
+
+    After a partition, the hypocenter rests on the few picks that preceded it and is extrapolated to other
+    sites. The score would take the resulting misfit for a second source.
+    """
+    return (
+        quake.track is not None
+        and quake.track.has_lost_first_sites()
+        and is_same_p_wave(quake.certified_solution or quake.solution, track.solution)
+    )
 
 
 def is_inseparable(known: Solution, later: Solution) -> bool:

@@ -229,6 +229,10 @@ class Track:
         """Return how many of the sites that have picked this wave can still pick another."""
         return int(np.count_nonzero(self.site_has_pick & self._sites.is_live))
 
+    def has_lost_first_sites(self) -> bool:
+        """Return whether none of the sites with the earliest picks of this wave is live."""
+        return not self._sites.is_live[self.site_times.argsort()[:QUORUM_SITE_COUNT]].any()
+
     def measure_s_delay_s(self, later_arrivals: FloatArray) -> float:
         """Return the median time from P to S, or infinity if no S wave was picked before `later_arrivals`."""
         picks, rows = self._picks, self._find_s_wave_rows(later_arrivals - _S_PICK_LEAD_S_MIN)
