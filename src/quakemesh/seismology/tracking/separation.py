@@ -30,13 +30,15 @@ _RUPTURE_S_AT_M5 = 2.0
 _RUPTURE_DECADES_PER_MAGNITUDE = 0.45
 _RUPTURE_VELOCITY_KM_S = 3.0
 _GROWING_SHARE_MIN = 0.8
+_UPDATE_DELAY_S = 0.5
 
 
 def is_explained(
     model: Model, sites: SiteMap, picks: PickBuffer, track: Track, quakes: Sequence[KnownQuake]
 ) -> bool:
     """Return whether one of `quakes` can have caused the picks of `track`, even after a clock step."""
-    if any(_is_in_rupture(quake, track) or _continues_lost_p_wave(quake, track) for quake in quakes):
+    rules = (_is_in_rupture, _continues_lost_p_wave, _was_overtaken)
+    if any(rule(quake, track) for quake in quakes for rule in rules):
         return True
     for clock_step_s in {0.0, track.clock_error_s}:
         wave = LaterWave(sites, picks, track, clock_step_s)
@@ -46,6 +48,12 @@ def is_explained(
             if model.compute_log_odds(inputs).item() < LOG_ODDS_MIN:
                 return True
     return False
+
+
+def _was_overtaken(quake: KnownQuake, track: Track) -> bool:
+    """Return whether `track` may be earlier noise, which the shaking of `quake` has made seem to grow."""
+    arrivals, times = quake.site_arrivals[track.site_has_pick], track.site_times[track.site_has_pick]
+    return bool(np.mean((times < arrivals) & (arrivals < track.start_time - _UPDATE_DELAY_S)) > 0.5)
 
 
 def _is_in_rupture(quake: KnownQuake, track: Track) -> bool:
