@@ -50,3 +50,6 @@ fresh triggers is noisy or unknown, as in seed 3084000052, which now passes.
 
 **The gain on new seeds is small.** Ignoring the frequency altogether gained nothing more, and cost another 2.6 ms. Of the eight, three are bursts of 30 nodes as in 87911, and three have a single true pick. A
 [continued fit](../realistic-refit.md) did not reduce such alerts either (23 and 25 among the `general` test cases).
+
+The picks of such a burst also inherit the quake's growth. In seed 48405 they reached an associator in a backlog, and passed as a second quake, so the tracker again absorbs a wave that a known P wave overtook before its
+confirmation. Ending only the review of those sites' shaking did not repair it. The rate of this variant was not measured.

@@ -49,3 +49,21 @@ On new seeds from 9400000, it made 33 instead of 30 of 40 second quakes timely, 
 
 18 of 300 takeovers miss the second quake, with or without the changes for masked sites and moveouts. In 12 the first quake absorbs it as coda, and in 6 the model refuses its
 decayed records. [Later repairs](s-picks-hide-a-weak-quake.md) left 1 instead of 4 of 304 other takeovers.
+
+## The rates, measured again
+
+The current figures are from 98bf646, and [the results](../../docs/detection-results.md) have their commands. The earlier ones are those that the documents gave, mostly from larger samples of other seeds.
+
+| Error | Earlier | Now | Trade-off |
+|---|---|---|---|
+| Real P waves late or missed | 31 of 1,146 | 6 of 153 | [A refit](../realistic-refit.md) costs false alerts |
+| False alerts a year, 1,000 nodes | 1.9 ± 1.8 | 9 ± 9, from one sample | The weights are the same. A higher threshold delays every alert |
+| Live noise cases that alert | 101 of 32,278 | 17 of 4,144 | The same |
+| Thunder cancelled | 1 of 19 | 0 of 8 | [Cancelling it cancelled real quakes](thunder-is-not-cancelled.md) |
+| Noise in a coda, with the earlier weights on the same seeds | 12 of 913; two bursts 2 of 565 | 5; 1 | Second quakes late or missed fell too: 91 to 79 of 389, and with real records 46 to 41 of 76 |
+| A burst supplies the evidence | 32 of 9,170 | 11 of 4,614 | [2 ms of mean latency](burst-ahead-of-a-quake.md#a-burst-among-the-picks) |
+| A network within 1 km misses a quake | One M4.0 | 48 of 101 under intensity IV, none of 199 above | Such shaking is that of a bus, and would not sound |
+| Late stations delay a quake | Unmeasured | 3 of 24 | [Ignoring them doubles the false alerts](silent-witness-cannot-pick.md#late-witnesses-against-late-picks-open) |
+| Random picks of ten keys | 10 of 64 | 11 of 64 | See above. The variant with a quake's values was not run again |
+
+Ridgecrest's picks (earlier 423 of 469) were not replayed again. Italy's recall fell from 509 to 505 of 522.
