@@ -160,7 +160,23 @@ A second comparison, of `13b5362`, **shows a regression.** The first run of 07bd
 
 Every run failed `no_missed_quake`, and those of `13b5362` also the new `strong_shaking`. The contended ones failed `timely` (07bd3b8) and `durable` (1,651 picks not yet catalogued) too. On both commits,
 the median pick left 1.1 to 1.9 s after its wave even without contention, so the simulated nodes are starved. Over both comparisons, the median of the six p50s rose from 2.22 to 2.65 s.
-Whether the new rule or its CPU time is the cause has not been separated. That comes first in any further work on speed.
+The cause was CPU time and the mesh's batching, not the rule: see `alarm-from-first-picks.md` and `node-cost.md`.
+
+After the changes of those two entries, `warning-first.md` and `alarm-only-writes.md`, the same comparison was made twice more.
+
+| | 07bd3b8 | a924df7 | 07bd3b8 | bc4d828 |
+|---|---|---|---|---|
+| First P to the alarm, p50, s | 2.09, 2.27, 2.39 | 1.79, 1.80, 1.86 | 2.34, 2.16, 2.45 | **1.64, 1.94, 1.52** |
+| p99, s | 4.01, 4.65, 4.14 | 3.06, 2.92, 3.10 | 4.32, 4.12, 4.39 | **2.46, 3.19, 2.38** |
+| Alarmed after the S wave, of 277,320 | not printed | not printed | 16,096; 4,913; 10,454 | **64; 674; 66** |
+| Slow and late warnings of nodes | 1,793; 2,000; 2,456 | 2; 160; 250 | 1,696; 1,785; 1,449 | 0; 0; 0 |
+| Runs that passed every check | 0 | 0 | 0 | **3** |
+| From a wave to its pick, p50, s | | | 2.09, 2.05, 1.89 | 0.32, 0.47, 0.30 |
+| Datagrams, millions | | | 2.40, 2.42, 2.50 | 1.60, 1.60, 1.59 |
+| CPU time, s | 3,908; 4,063; 4,120 | 3,768; 3,860; 4,353 | 3,855; 3,822; 3,629 | 3,409; 3,636; 3,195 |
+
+**Part of that gain is the stand-in's, not the product's.** Both new commits synthesize their samples before the run, and `bc4d828` also gives a process of 50 nodes the scheduling weight of all 50.
+The finite rupture is the slowest quake (p50 2.1 to 2.8 s), and the point sources take 1.4 to 1.9 s.
 
 ## Run 3: fewer writes, fewer datagrams, and a rule that waits for nobody
 
@@ -168,3 +184,66 @@ Whether the new rule or its CPU time is the cause has not been separated. That c
 failure domains hold when 248 gateways reach 2.1 million subscribers over real links between machines? And does the decision of the real processes approach that of the virtual mesh at the city's density,
 now that a node costs less? A rehearsal with an eighth of the gateways and subscribers, at the same load per core, comes first, to time the handshakes. The full run has the machines and the seed of runs 1 and 2,
 and a seventh quake in which one failure domain dies.
+
+### The rehearsals, and an error in the measurement
+
+The first rehearsal (790 nodes, 262,500 subscribers, 34 cores) put half of its nodes on a host of two cores by mistake, and allowed 250 s for handshakes that need about 400. It failed three checks, and
+shows nothing else. The second had 99 nodes a core. It failed only on 11 slow warnings of nodes, yet its residents were alarmed after p50 2.72 s and p99 6.74 s, while 99% of the sirens took 2.65 s in the median quake.
+
+The report blamed the decision for that. It dated the decision by the version that a resident *received*, and a slow gateway skips to the newest. It now uses the first version whose area has the resident.
+**The split between decision and delivery in runs 1 and 2 above has that error.** Recomputed for run 2, the median quake's version came after 2.04 s for half of the residents and 2.20 s for 99%, and the
+worst quake's after 3.07 and 3.93 s. The rest of its tail was delivery. The totals do not change.
+
+### The time, and the limit
+
+Commit `013bf3b`, one run, with the default pacing. The machines were new instances. Some streams were still opening until second 90, so handshakes competed with the first two quakes.
+
+| First P to the alarm at intensity V or more | Run 2, six quakes | Run 3, seven quakes, 12.3 million alarms | Limit |
+|---|--:|--:|--:|
+| p50 / p90 / p99, s | 2.87 / 3.99 / 5.50 | **2.24 / 3.36 / 4.64** | 0.9 / - / 2.5 |
+| Until a version has the resident's alarm | | **1.24 / 1.78 / 2.16** | 0.6 / - / 2.0 |
+| Its delivery | | **0.91 / 1.94 / 3.30** | 0.27 / - / 0.53 |
+| Alarmed after the S wave; never | 8.0%; 0.005% | 1.7%; 0.004% | |
+| From a wave's arrival to its pick, p50 / p90, s | 0.59 / 5.50 | 0.23 / 0.70 | |
+| Missed; slow or late warnings of nodes | 40; 11,969 | 0; 9 | |
+| Picks not catalogued 45 s after the end | 2,679 | 0 | |
+
+The limit is counted as for run 1. The run takes **2.5 and 1.9 times the limit**. It failed `no_missed_quake`, for those nine warnings, which were not traced, and passed every other check.
+
+| By quake, s | M6 finite | M6.5 | M6.5 finite | M7 finite | M6 | M6.5, leader killed | M6.5, a domain killed |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Version, p50: run 2 | 1.77 | 2.11 | 1.97 | 3.07 | 1.76 | 2.30 | |
+| Run 3 | 1.08 | 1.24 | 1.53 | 2.16 | 0.98 | 1.36 | 1.20 |
+| Virtual mesh, without CPU time | 0.77 | 0.94 | 1.01 | 1.47 | 0.85 | 1.04 (no fault) | |
+| Alarm, p50: run 2 | 2.43 | 2.87 | 2.86 | 4.03 | 2.56 | 3.16 | |
+| Run 3 | 1.86 | 2.15 | 2.60 | 2.72 | 1.92 | 2.16 | 2.75 |
+| Alarm, p99: run 2 | 3.66 | 4.34 | 4.61 | 13.03 | 4.38 | 5.65 | |
+| Run 3 | **3.91** | 3.95 | 4.24 | 4.23 | 3.74 | 4.60 | 5.46 |
+
+### Phases
+
+The median of the seven quakes, and the worst in parentheses. The shares are computing, sending, waiting for a core and waiting for input.
+
+| Phase finished, s | 50% | 90% | 99% | Last | Up to the 90%, the processes were | Why the last were last |
+|---|--:|--:|--:|--:|---|---|
+| Associators that proposed before the first alert | 0.63 (1.16) | 0.66 (1.20) | 0.66 (1.21) | 0.66 (1.21) | Associators: 14%, 1%, 10%, **74%** | No tail |
+| First alert at the nodes | 0.82 (1.41) | 0.99 (1.66) | 1.69 (2.60) | 30 (55) | Ordinary nodes: 9%, 1%, 18%, **72%** | Nodes that were offline, which the checker excuses, and the nine |
+| A version has the resident's alarm | 1.24 (2.16) | 1.35 (2.16) | 1.35 (2.16) | 1.35 (4.36) | Aggregators: 12%, 1%, 28%, **59%**. Committee: 13%, 1%, 12%, **73%** | Distant residents wait for a wider version |
+| The resident's gateway begins to deliver it | 1.45 (2.27) | 1.75 (2.69) | 1.94 (3.17) | 3.05 (5.01) | The two gateways in the mesh: 3%, 1%, 1%, 95% | Behind residents who are nearer to their S wave |
+| Residents alarmed | **2.16** (2.75) | **3.24** (4.18) | **4.23** (5.46) | 8.5 (17.5) | Chained gateways, four to a core: 6%, 4%, **81%**, 9% | The gateway's queue. Of the slowest 1%, 28% were on one host, and 19% had lost their first gateway. |
+| Hosts of residents with 99% alarmed | 3.75 (4.99) | 4.25 (6.02) | 5.17 (6.43) | 5.27 (6.44) | Their cores: 40% idle | Their gateways, probably on slower machines |
+| Sirens alarmed | 1.39 (2.24) | 1.73 (2.52) | 3.02 (3.72) | 30 (55) | As for the first alert | As for the first alert |
+
+Disk waits were 1.9% of the cores' time on the nodes' hosts, and none on the gateways'.
+
+### The answer
+
+1. **The decision is now near its limit at the p99,** and 0.1 to 0.7 s behind the virtual mesh. Aggregators still wait for a core 28% of the time.
+2. **Delivery is the largest part, and the gateways are busy.** Their cores were 0.9% idle, but their processes got only 40% of them. The hypervisor took 22%, and the tunnels and the kernel the rest.
+   In the rehearsal that gave 15,000 writes a core and second, a quarter of the rate on loopback, so one write to every resident takes 2.2 s. **Fewer writes did not shorten that pass,** since alarms already went first.
+   On these machines, only more gateway cores or a cheaper write can.
+3. **The default pacing retransmits more than the fixed limit did:** 3.2% of the segments against 0.3% in run 2, and 10% in the rehearsal. It needs two quiet minutes after the last handshake, which neither run gave it.
+   Gateways logged 72 times that they had reached their lowest rate, so the pacing may itself have slowed some. That was not separated.
+4. The loss of a failure domain adds about 0.6 s at the median and 1.5 s at the p99, against the other M6.5 without faults.
+
+The run and its rehearsals cost 159 core-hours.
