@@ -108,4 +108,14 @@ An independent check ran the production commands on 16 nodes under 30 kinds of f
 after replaced disks, and after a kill of every process at the instant of an alert, which also gave a second ID. It found three regressions, all since fixed: CAP messages lost at a gateway's restart, a siren that
 repeated after a kill within a second of its command, and cancellations up to 22 s late after a restart. It did not cover the alarm's invariants, the page, push, NAT, checkpoints, stolen keys or PostgreSQL.
 
-Seed 91105 of `virtual_campaign.py --operations` failed with `no_quorum` on an earlier commit, and was not traced.
+Seed 91105 of `virtual_campaign.py --operations` failed with `no_quorum` on an earlier commit. A pick had counted at the position to which its node moved 1.2 s later, which is fixed.
+
+## With the warning first, and one timeout
+
+At `884ffe3`, 3 of the 441 recorded seeds failed. Two were due to the [score of separation](separation-score.md), and in 44165 paced roster downloads starved the associators. All three were repaired.
+At `2f06fb0`, 199 of 200 new seeds from 94,000,000 passed. In 94000028, an aggregator of each cell is paused and links are impaired, and one associator is warned 16 s late. It fails alike at `35d4933`, and is not traced.
+
+The independent check was repeated with the production commands, on 14 to 18 nodes. With 4,400 page streams, two browsers and 40 push subscriptions, and gateways killed, hung and drained, both invariants of the alarm,
+cancellations and durability held in three runs. Two runs under eleven kinds of fault showed only documented limits: seven picks whose every copy was destroyed, two second IDs after mass restarts, and six sirens that repeated on new disks.
+It found two regressions, both fixed: three witnesses' keys could forge an alert at 203 of 209 members after one lost probe, and a long rupture got a second ID.
+It did not cover upgrades of PostgreSQL, host reboots, CAP references or over 200 real processes.

@@ -120,6 +120,18 @@ A merge has only two solutions. On the training split, 283 pairs of distinct qua
 
 On new seeds (`merges`), merged quakes fell from 106 to 95 of 235, and the same 31 of 241 duplicates stayed apart. No threshold separates the two: a rough P wave and the S wave of a distant quake have the same solution. The polarization would, but a solution does not carry it. That needs a signed field.
 
+## Three conditions beside the score
+
+The score alone failed three cases that the rules had passed. Each got a condition in `separation.py`, so the goal of one score is not quite met.
+
+| Case | Condition | Evidence |
+|---|---|---|
+| An M6.9 that destroyed 20 of 50 nodes got a second ID, with 2 of 3 seeds of the links | A rupture that is still at its peak after 6 s may outlast its estimate. | It absorbs 0.8% more second quakes. |
+| Recorded seed 45604: after a partition, the same P wave got a second ID 34 km away | While a quake's first sites are not live, a wave that begins with its P wave belongs to it. | A unit test; no rate on new seeds |
+| Recorded seed 48405: a burst just ahead of the P wave inherited its growth, and alerted | The former rule for an overtaken wave is back. | That seed only |
+
+The rates above predate the last two. False alerts in a coda were not compared before and after the score, and a small probe suggests that it releases bursts which the rules absorbed.
+
 ## Magnitudes of real records
 
 The last magnitude is within 0.4 in 46% of 147 cases, and in 58% of 52 with a node within 10 km. Inverting the true peaks at the true hypocenter gives 43% and 40%, with a bias of 0.3 to 0.5.
