@@ -175,8 +175,21 @@ After the changes of those two entries, `warning-first.md` and `alarm-only-write
 | Datagrams, millions | | | 2.40, 2.42, 2.50 | 1.60, 1.60, 1.59 |
 | CPU time, s | 3,908; 4,063; 4,120 | 3,768; 3,860; 4,353 | 3,855; 3,822; 3,629 | 3,409; 3,636; 3,195 |
 
-**Part of that gain is the stand-in's, not the product's.** Both new commits synthesize their samples before the run, and `bc4d828` also gives a process of 50 nodes the scheduling weight of all 50.
 The finite rupture is the slowest quake (p50 2.1 to 2.8 s), and the point sources take 1.4 to 1.9 s.
+
+**Most of that gain needs two changes to the stand-in.** Both new commits synthesize their samples before the run, and `bc4d828` also gives a process of 50 nodes the scheduling weight of all 50.
+A third comparison reverted `33613a7`, `3d3ce8b` and `feaf2d0`, to show the product's gain alone. One run of 07bd3b8 produced no report, and the hosts of the runs in parentheses were heavily contended.
+
+| | 07bd3b8 | bc4d828 with the earlier stand-in |
+|---|---|---|
+| First P to the alarm, p50, s | (2.28), 2.19 | (2.07), 2.02, (2.06) |
+| p99, s | (4.42), 4.08 | (4.26), 3.32, (3.46) |
+| Alarmed after the S wave | (5,081); 1,978 | (13,554); 2,378; (1,859) |
+| Slow and late warnings of nodes | (2,579); 966 | (1,196); 388; (174) |
+| Runs that passed every check | 0 | **0** |
+
+So while the stand-in starves its nodes, the product gains about 0.2 s at the median, and nothing is shown for the alarms after the S wave, which stay above the 1,125 to 1,770 of 47aefc2.
+Neither earlier commit has been timed with the new stand-in, which would be the other fair comparison.
 
 ## Run 3: fewer writes, fewer datagrams, and a rule that waits for nobody
 
@@ -208,7 +221,7 @@ Commit `013bf3b`, one run, with the default pacing. The machines were new instan
 | Missed; slow or late warnings of nodes | 40; 11,969 | 0; 9 | |
 | Picks not catalogued 45 s after the end | 2,679 | 0 | |
 
-The limit is counted as for run 1. The run takes **2.5 and 1.9 times the limit**. It failed `no_missed_quake`, for those nine warnings, which were not traced, and passed every other check.
+Run 3 also has the stand-in's new scheduling weights, whose share of the gain is unknown. The limit is counted as for run 1. The run takes **2.5 and 1.9 times the limit**. It failed `no_missed_quake`, for those nine warnings, which were not traced, and passed every other check.
 
 | By quake, s | M6 finite | M6.5 | M6.5 finite | M7 finite | M6 | M6.5, leader killed | M6.5, a domain killed |
 |---|--:|--:|--:|--:|--:|--:|--:|
