@@ -260,3 +260,11 @@ Disk waits were 1.9% of the cores' time on the nodes' hosts, and none on the gat
 4. The loss of a failure domain adds about 0.6 s at the median and 1.5 s at the p99, against the other M6.5 without faults.
 
 The run and its rehearsals cost 159 core-hours.
+
+## Run 4: storms, the disaster, and gateways with whole cores
+
+**The questions.** One machine has no tunnels, so it cannot tell whether delivery is slow across machines or only where the tunnels take the gateways' cores. And no run above 3,000 nodes
+has had a reconnect storm, small quakes, buses or the `disaster` scenario with the present mesh, whose load depends on density.
+
+A rehearsal at a tenth of the size comes first, with the same load per core: 3,800 nodes on 40 cores, and 262,500 subscribers on 8 gateway cores. Two of its four gateway hosts have two more
+cores, which the gateways cannot use (`taskset`), so that the tunnels can run there. That compares both kinds of host in one run. The whole city runs once the rehearsal leaves only the question of density.
