@@ -23,7 +23,6 @@ from benchmarks.fanout.servers import ServerOptions, start_brokers, start_chaine
 from benchmarks.fanout.subscribers import Load, collect_results, start_clients
 from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S
 from quakemesh.gateway.config import DomainConfig
-from quakemesh.gateway.pacing import PROBE_INTERVAL_S, RETRANSMISSION_WAIT_S, read_tcp_counters
 from quakemesh.mesh.effects import Delivery
 from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.types import PICK_AGE_S_MAX
@@ -62,7 +61,13 @@ def _read_usage(processes: Sequence[psutil.Process]) -> _Usage:
     """A killed process keeps its counters until it is waited for."""
     cpu_s = sum(process.cpu_times().user + process.cpu_times().system for process in processes)
     write_count = sum(process.io_counters().write_count for process in processes)
-    return _Usage(time.time(), cpu_s, write_count, read_tcp_counters().retransmitted_count)
+    return _Usage(time.time(), cpu_s, write_count, _read_tcp_counters()["RetransSegs"])
+
+
+def _read_tcp_counters() -> dict[str, int]:
+    lines = Path("/proc/thread-self/net/snmp").read_text().splitlines()
+    names, values = (line.split()[1:] for line in lines if line.startswith("Tcp:"))
+    return dict(zip(names, map(int, values), strict=True))
 
 
 async def _wait_until_idle(processes: Sequence[psutil.Process]) -> None:
@@ -104,8 +109,9 @@ class _Run:
         namespace, start_time = self.path.get_namespace("clients"), time.time()
         pages = start_pages(namespace, gateways, self.positions, self.options.query, _TIMEOUT_S)
         self.pipes = await asyncio.to_thread(stack.enter_context, pages)
-        print(f"# {2 * self.options.count:,} streams opened in {time.time() - start_time:.0f} s", flush=True)
-        await self._avoid_probe(HEARTBEAT_INTERVAL_S)
+        counters, duration_s = _read_tcp_counters(), time.time() - start_time
+        print(f"# {2 * self.options.count:,} streams opened in {duration_s:.0f} s", flush=True)
+        print("# {PassiveOpens:,} connections, {InSegs:,} packets in, {OutSegs:,} out".format(**counters))
         start = _read_usage(self.processes)
         await asyncio.sleep(HEARTBEAT_INTERVAL_S)
         usage = np.subtract(_read_usage(self.processes), start)
@@ -116,12 +122,6 @@ class _Run:
         files, victim = self.options.versions_files, self.processes[0]
         if stage == "bottleneck":
             self.path.set_bottleneck(self.options.bottleneck_mbit_s)
-            # As in any minute of a gateway's life, one probe has preceded the quake.
-            newest = max(
-                (alert.expiry_time for alert in self.origin.network.newest_alerts.values()), default=0
-            )
-            await asyncio.sleep(max(0.0, newest - time.time()))
-            await self._avoid_probe(PROBE_INTERVAL_S)
         if stage == "lossy":
             self.path.set_loss(self.options.loss_percent)
         signal_number = {"paused": signal.SIGSTOP, "killed": signal.SIGKILL}.get(stage)
@@ -171,11 +171,6 @@ class _Run:
                 for item in result.latency_counts.values()
             )
             self.is_correct &= sum(counts) == stream_count * len(payloads)
-
-    async def _avoid_probe(self, duration_s: float) -> None:
-        """Return after the next probe if that is due within `duration_s`."""
-        if (delay_s := -time.time() % PROBE_INTERVAL_S) <= duration_s:
-            await asyncio.sleep(delay_s + RETRANSMISSION_WAIT_S + 3)
 
     async def _play_quake(self, versions_file: Path, publish: Callable[[Delivery], None]) -> list[Delivery]:
         start_time, deliveries = time.time(), []

@@ -1,6 +1,7 @@
 import asyncio
-import itertools
+import bisect
 import math
+import random
 import socket
 import sys
 import time
@@ -8,103 +9,111 @@ import time
 import pytest
 
 from quakemesh.gateway import pacing
-from quakemesh.gateway.batch import Audience, Subscriber
+from quakemesh.gateway.batch import BATCH_SIZE, Audience, Subscriber
 from quakemesh.gateway.fanout import Fanout
-from quakemesh.gateway.pacing import PROBE_STREAM_COUNT_MIN, Burst, Pacer, TcpCounters
+from quakemesh.gateway.pacing import SAMPLE_SIZE, Pacer
 from support.waiting import cancel_task, wait_until
-from tests.gateway.test_fanout import Harness
 
-STREAM_COUNT, CORE_RATE = 16_000, 20_000
-
-
-def probe_link(pacers, capacity, background_loss=0.0, round_count=1):
-    """The link drops what exceeds `capacity`. Return the sum of the rates for alarms."""
-    for _ in range(round_count):
-        rates = [min(CORE_RATE, pacer.probe_rate) for pacer in pacers]
-        loss = 1 - min(1, capacity / sum(rates)) * (1 - background_loss)
-        for pacer, rate in zip(pacers, rates, strict=True):
-            pacer.add_probe(rate, loss, background_loss, STREAM_COUNT)
-    return sum(pacer.path_rate for pacer in pacers)
+STREAM_COUNT, WRITE_COUNT, WORKER_RATE, QUEUE_S = 16_384, 8192, 30_000, 0.03
 
 
-@pytest.mark.parametrize("background_loss", [0.0, 0.05])
-def test_gateways_find_the_rate_of_their_common_link_with_one_probe_and_keep_it(background_loss):
-    pacers = [Pacer() for _ in range(4)]
-    for _ in range(100):
-        assert 0.85 < probe_link(pacers, 45_000, background_loss) / 45_000 <= 1
+class Link:
+    """A FIFO bottleneck in virtual time, which drops what exceeds its queue. Descriptors index packets."""
+
+    def __init__(self, monkeypatch, rate, round_trip_s, slow_share=0.0, is_dead=lambda _index: False):
+        self.now, self.free_time, self.drop_count = 0.0, 0.0, 0
+        self.rate, self.round_trip_s, self.slow_share, self.is_dead = rate, round_trip_s, slow_share, is_dead
+        self.ack_times, self.random = [], random.Random(1)
+        monkeypatch.setattr(pacing, "is_acknowledged", lambda index: self.ack_times[index] <= self.now)
+
+    def draw_round_trip_s(self):
+        return self.round_trip_s + self.random.uniform(0, 0.2) * (self.random.random() < self.slow_share)
+
+    def send_packet(self):
+        is_dropped = self.free_time > self.now + QUEUE_S
+        self.drop_count += is_dropped
+        self.free_time = max(self.free_time, self.now) + (0 if is_dropped else 1 / self.rate)
+        is_lost = is_dropped or self.is_dead(len(self.ack_times))
+        self.ack_times.append(math.inf if is_lost else self.free_time + self.draw_round_trip_s())
+        return len(self.ack_times) - 1
+
+    def run_pass(self, worker_count=4, writes_per_s_max=math.inf):
+        """Return the time at which the last packet leaves the link. The workers have seen only heartbeats."""
+        pacers = [Pacer(writes_per_s_max) for _ in range(worker_count)]
+        for pacer in 10 * pacers:
+            pacer.add_round_trip(min(self.draw_round_trip_s() for _ in range(SAMPLE_SIZE)))
+        turns = [(0.0, index, WRITE_COUNT) for index in range(worker_count)]
+        while turns:
+            self.now, index, remaining_count = turns.pop(0)
+            if not (delay_s := pacers[index].compute_delay_s(STREAM_COUNT, self.now)):
+                descriptors = [self.send_packet() for _ in range(BATCH_SIZE)]
+                pacers[index].add_writes(descriptors, self.now)
+                delay_s, remaining_count = BATCH_SIZE / WORKER_RATE, remaining_count - BATCH_SIZE
+            if remaining_count:
+                bisect.insort(turns, (self.now + delay_s, index, remaining_count))
+        return self.free_time
 
 
-@pytest.mark.parametrize("background_loss", [0.0, 0.2])
-def test_path_that_loses_no_more_than_when_idle_is_not_paced(background_loss):
-    assert probe_link([Pacer()], 10 * CORE_RATE, background_loss, round_count=5) == math.inf
+@pytest.mark.parametrize("rate", [25_000, 45_000, 80_000])
+@pytest.mark.parametrize(("round_trip_s", "slow_share"), [(0.001, 0), (0.015, 0), (0.01, 0.5)])
+def test_first_pass_fills_a_common_link_without_loss(monkeypatch, rate, round_trip_s, slow_share):
+    link = Link(monkeypatch, rate, round_trip_s, slow_share)
+    assert link.run_pass() < 1.1 * 4 * WRITE_COUNT / rate
+    assert link.drop_count < 0.01 * 4 * WRITE_COUNT
 
 
-def test_rate_recovers_within_minutes_and_has_a_floor():
-    pacers = [Pacer()]
-    assert probe_link(pacers, 100, round_count=10) == STREAM_COUNT / 4
-    assert probe_link(pacers, 10 * CORE_RATE, round_count=6) > 0.9 * CORE_RATE
-
-
-def test_gateways_that_began_at_different_rates_converge():
-    pacers = [Pacer(), Pacer()]
-    probe_link(pacers[:1], 5000, round_count=3)
-    probe_link(pacers, 24_000, round_count=60)
-    assert pacers[0].path_rate == pytest.approx(pacers[1].path_rate, rel=0.05)
-
-
-def test_large_frames_take_longer_and_the_setting_remains_a_limit():
-    pacer = Pacer(writes_per_s_max=2000)
-    assert pacer.compute_duration_s(b"", 1000) == 0.5
-    pacer.path_rate = 1000
-    assert [pacer.compute_duration_s(bytes(size), 1000) for size in (1, 712)] == [1, 2]
-
-
-@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has /proc/net/snmp")
-def test_counters_include_this_process():
-    before = pacing.read_tcp_counters()
-    with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()):
-        assert pacing.read_tcp_counters().sent_count >= before.sent_count + 2
+@pytest.mark.parametrize("round_trip_s", [0.001, 0.02, 0.04])
+@pytest.mark.parametrize(("slow_share", "delay_s_max"), [(0, 0.1), (0.7, 0.1), (1, 0.2)])
+def test_slow_acknowledgements_hardly_slow_a_fast_path(monkeypatch, round_trip_s, slow_share, delay_s_max):
+    link = Link(monkeypatch, 10 * WORKER_RATE, round_trip_s, slow_share)
+    assert link.run_pass(worker_count=1) < WRITE_COUNT / WORKER_RATE + delay_s_max
 
 
 @pytest.mark.parametrize(
-    ("has_live_alert", "expected_rate"), [(False, 0.93 * 1.5 * 15_000), (True, math.inf)]
+    ("is_dead", "delay_s_max"),
+    [(lambda index: index % 3 > 0, 0.01), (lambda index: index < 2000, 0.25), (lambda _index: True, 0.3)],
+    ids=["scattered", "area", "all"],
 )
-async def test_probe_teaches_the_rate_unless_a_quake_has_begun(monkeypatch, has_live_alert, expected_rate):
-    async def write_probe():
-        bursts.append(Burst(6000, 0.3))
-        return bursts[-1] if len(bursts) == 1 else None
-
-    # A quarter of the burst and of its repeats is lost. The heartbeats after it do not dilute that.
-    readings = [TcpCounters(), TcpCounters(100, 0), TcpCounters(6100, 400)]
-    counters = itertools.chain(readings, itertools.repeat(TcpCounters(9000, 2000)))
-    monkeypatch.setattr(pacing, "read_tcp_counters", counters.__next__)
-    monkeypatch.setattr(pacing, "RETRANSMISSION_WAIT_S", 0.0)
-    pacer, bursts = Pacer(), []
-    task = asyncio.create_task(pacer.run(lambda: 600.0, write_probe, lambda: has_live_alert))
-    await wait_until(lambda: len(bursts) > 1)
-    await cancel_task(task)
-    assert pacer.path_rate == pytest.approx(expected_rate)
+def test_subscribers_without_power_delay_the_others_only_briefly(monkeypatch, is_dead, delay_s_max):
+    link = Link(monkeypatch, 10 * WORKER_RATE, 0.01, is_dead=is_dead)
+    assert link.run_pass(worker_count=1) < WRITE_COUNT / WORKER_RATE + delay_s_max + 0.02
 
 
-async def test_probe_goes_to_the_first_streams_of_pages_and_never_during_an_alert():
-    harness, frames = Harness(), []
-    harness.fanout, descriptors = Fanout(time.time), itertools.count(-1, -1)
-    assert await harness.fanout.write_probe() is None
-    for audience in (Audience(), Audience(is_backup=True, alarm_intensity=4), Audience(alarm_intensity=4)):
-        for _ in range(PROBE_STREAM_COUNT_MIN // 2):
-            subscriber = Subscriber(
-                audience, next(descriptors), lambda data, key=audience: frames.append((key, data))
-            )
-            harness.fanout.add_subscriber(subscriber)
-    for is_interrupted in (False, True):
-        frames.clear()
-        probe = asyncio.create_task(harness.fanout.write_probe())
-        await asyncio.sleep(0)
-        if is_interrupted:
-            harness.queue_alert()
-        harness.drain_queues()
-        burst, probed = await probe, [audience for audience, data in frames if data.startswith(b":")]
-        expected_count = 0 if is_interrupted else PROBE_STREAM_COUNT_MIN // 2
-        assert probed == expected_count * [Audience(alarm_intensity=4)]
-        assert (burst.write_count if burst else 0) == expected_count
-    assert await harness.fanout.write_probe() is None
+def test_setting_remains_a_limit(monkeypatch):
+    link = Link(monkeypatch, 10 * WORKER_RATE, 0.001)
+    assert link.run_pass(1, writes_per_s_max=2000) == pytest.approx(WRITE_COUNT / 2000, rel=0.02)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="other systems are not paced")
+def test_kernel_reports_unacknowledged_data():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as client,
+    ):
+        assert pacing.is_acknowledged(client.fileno())
+        client.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            any(client.send(bytes(2**20)) < 0 for _ in range(1000))
+        assert not pacing.is_acknowledged(client.fileno())
+    assert pacing.is_acknowledged(client.fileno())
+
+
+async def test_fanout_waits_for_acknowledgements_and_times_them(monkeypatch):
+    acknowledged, frames, pacer, round_trips_s = [], [], Pacer(), []
+    monkeypatch.setattr(pacing, "is_acknowledged", lambda _descriptor: bool(acknowledged))
+    monkeypatch.setattr(pacing, "_STALL_DOUBLING_S", math.inf)
+    monkeypatch.setattr(pacing, "_STALL_TIMEOUT_S", math.inf)
+    pacer.add_round_trip(0.0)
+    monkeypatch.setattr(pacer, "add_round_trip", round_trips_s.append)
+    fanout = Fanout(time.time, pacer=pacer)
+    for descriptor in range(-3 * BATCH_SIZE, 0):
+        fanout.add_subscriber(Subscriber(Audience(), descriptor, frames.append))
+    fanout.queue_background(lambda: b"frame")
+    tasks = [asyncio.create_task(job) for job in (pacer.run(), fanout.run())]
+    await wait_until(lambda: pacer.wait_s > 0.02)
+    assert (len(frames), round_trips_s) == (BATCH_SIZE, [])
+    acknowledged.append(True)
+    await wait_until(lambda: frames.count(b"frame") == 3 * BATCH_SIZE and round_trips_s)
+    for task in tasks:
+        await cancel_task(task)
+    assert round_trips_s[0] > 0.01

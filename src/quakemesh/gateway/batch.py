@@ -61,6 +61,9 @@ class Batch:
     def count_subscribers(self) -> int:
         return len(self._write_functions)
 
+    def list_descriptors(self) -> list[int]:
+        return list(self._write_functions)
+
     def add_subscriber(self, subscriber: Subscriber) -> None:
         self._encrypt_functions[subscriber.descriptor] = subscriber.encrypt
         self._write_functions[subscriber.descriptor] = subscriber.write

@@ -182,8 +182,8 @@ class GatewayConfig(Table, frozen=True):
     worker_count: Annotated[int, msgspec.Meta(ge=1, le=1024)] | None = None
     worker_connection_count_max: Annotated[int, msgspec.Meta(ge=1)] = 100_000
     writes_per_s_max: Annotated[float, msgspec.Meta(ge=1000)] = math.inf
-    """For all workers together. Unlimited by default, because the gateway measures its path. Set it where the
-    host's TCP counters do not show it, as behind a proxy on another host (journal/gateway-pacing.md)."""
+    """For all workers together. Unlimited by default, because acknowledgements pace the gateway. Set it
+    behind a proxy, or a link that drops packets without queueing them (journal/gateway-pacing.md)."""
     page: PageConfig = PageConfig()
     silent_test: SilentTestConfig = SilentTestConfig()
     webhook: tuple[WebhookConfig, ...] = ()

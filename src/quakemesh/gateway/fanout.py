@@ -17,7 +17,7 @@ from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, REPLAY_DURATION_S, Strea
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Batch, Subscriber
 from quakemesh.gateway.frames import AlertFrames
 from quakemesh.gateway.heartbeats import HeartbeatSchedule
-from quakemesh.gateway.pacing import PROBE_STREAM_COUNT_MIN, Burst, Pacer
+from quakemesh.gateway.pacing import Pacer
 from quakemesh.gateway.priority import Priority, Ranking, Urgency
 from quakemesh.uptime import get_uptime_s
 from quakemesh.waiting import wait_for_event
@@ -35,8 +35,6 @@ NOTICE_DELAYS_S = (2.0, 4.5)
 REFRESH_DELAYS_S = (0.7 * HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_S)
 _IDLE_S_MIN = 0.1
 """Heartbeats are written in groups, since a wake-up costs as much as 20 writes."""
-_PACING_CREDIT_S = 0.015
-"""A worker makes up for this long a wait for its core. A link's queue holds more."""
 
 EncodeFrame = Callable[[], bytes]
 
@@ -84,31 +82,22 @@ class Fanout:
         self._get_wall_time = get_wall_time
         self._encode_heartbeat = encode_heartbeat
         self._pacer = pacer or Pacer()
-        self._path_free_time = 0.0
         self._alarm_intensity = alarm_intensity
         self._batches: dict[Audience, list[Batch]] = {}
         self._stream_count = 0
-        self._live_until = -math.inf
         self._events: dict[str, _Event] = {}
         self._queues: dict[_Event, list[tuple[Priority, Batch]]] = {}
         """None is empty, and each has its most urgent write last."""
         self._background_queue: dict[tuple[Batch, EncodeFrame], None] = {}
-        self._probe_queue: list[Batch] = []
         self._heartbeats = HeartbeatSchedule()
         self._down_domains: frozenset[str] = frozenset()
         self._has_work = asyncio.Event()
-        self._has_no_probe = asyncio.Event()
         self._has_no_alarm = asyncio.Event()
         self._has_no_alarm.set()
 
     @property
     def has_work(self) -> bool:
-        has_queue = bool(self._queues or self._probe_queue or self._background_queue)
-        return has_queue or self._heartbeats.next_time <= get_uptime_s()
-
-    @property
-    def has_live_alert(self) -> bool:
-        return get_uptime_s() <= self._live_until
+        return bool(self._queues or self._background_queue) or self._heartbeats.next_time <= get_uptime_s()
 
     def add_subscriber(self, subscriber: Subscriber, replay: Replay = _DEFAULT_REPLAY) -> bytes:
         """Return the frames that the caller must write to bring `subscriber` up to date.
@@ -162,10 +151,6 @@ class Fanout:
         outdated = {batch: event.get_sent_version(batch) if event else None for batch in self._list_batches()}
         event = self._events.setdefault(frames.alert.event_id, _Event(frames))
         event.newest, event.outdated = frames, outdated
-        self._live_until = max(self._live_until, frames.version.deadline)
-        if self.has_live_alert:
-            self._probe_queue.clear()
-            self._has_no_probe.set()
         if not frames.may_repeat_alarm:
             event.baseline = frames
         self._plan_writes(event, now)
@@ -193,29 +178,14 @@ class Fanout:
         """Return once no queued write can sound an alarm."""
         await self._has_no_alarm.wait()
 
-    async def write_probe(self) -> Burst | None:
-        """Write a comment to as many pages as have a first stream. Return None if an alert is under way."""
-        batches = [batch for batch in self._list_batches() if batch.audience.alarm_intensity]
-        stream_count = sum(batch.count_subscribers() for batch in batches)
-        if stream_count < PROBE_STREAM_COUNT_MIN or self.has_live_alert:
-            return None
-        start_time, write_count = time.monotonic(), 0
-        for batch in sorted(batches, key=lambda batch: batch.audience.is_backup):
-            if write_count < stream_count / 2:
-                write_count += batch.count_subscribers()
-                self._probe_queue.append(batch)
-        self._has_no_probe.clear()
-        self._has_work.set()
-        await self._has_no_probe.wait()
-        duration_s = max(self._path_free_time, time.monotonic()) - start_time
-        return None if self.has_live_alert else Burst(write_count, duration_s)
-
     async def run(self) -> None:
         while True:
-            write_count = 0
-            while write_count < BATCH_SIZE and self.has_work and self._path_free_time <= time.monotonic():
+            write_count, delay_s = 0, 0.0
+            while write_count < BATCH_SIZE and self.has_work:
+                if delay_s := self._pacer.compute_delay_s(self._stream_count, time.monotonic()):
+                    break
                 write_count += self.write_next_batch()
-            await asyncio.sleep(max(0.0, self._path_free_time - time.monotonic()))
+            await asyncio.sleep(delay_s)
             if not self.has_work:
                 self._has_work.clear()
                 idle_s = min(self._heartbeats.next_time - get_uptime_s(), HEARTBEAT_INTERVAL_S)
@@ -234,10 +204,6 @@ class Fanout:
             if batch.audience.alarm_intensity and self._needs_refresh(batch.audience):
                 # The frame shows that the gateway is alive, and one later write has all further versions.
                 self._heartbeats.postpone_batch(batch, now, REFRESH_DELAYS_S)
-        elif self._probe_queue:
-            batch, frame = self._probe_queue.pop(), self._pacer.probe_frame
-            if not self._probe_queue:
-                self._has_no_probe.set()
         elif self._background_queue:
             del self._background_queue[key := next(iter(self._background_queue))]
             batch, frame = key[0], key[1]()
@@ -245,14 +211,10 @@ class Fanout:
             batch, frame = due_batch, self._encode_heartbeat() + self._take_deferred_frames(due_batch, now)
         else:
             return 0
-        return self._write_frame(batch, frame)
-
-    def _write_frame(self, batch: Batch, frame: bytes) -> int:
-        subscriber_count = batch.count_subscribers()
-        start_time = max(self._path_free_time, time.monotonic() - _PACING_CREDIT_S)
-        self._path_free_time = start_time + self._pacer.compute_duration_s(frame, subscriber_count)
+        descriptors = batch.list_descriptors()
+        self._pacer.add_writes(descriptors, time.monotonic())
         batch.write_frame(frame)
-        return subscriber_count
+        return len(descriptors)
 
     def _list_batches(self) -> Iterator[Batch]:
         return (batch for batches in self._batches.values() for batch in batches)

@@ -1,123 +1,139 @@
-"""Finds the rate at which the path to the subscribers carries a burst.
+"""Congestion control for all of a worker's streams together.
 
-Each stream has one packet in flight, so TCP slows none of them, and a lost packet waits 200 ms or more.
-Every minute, all gateways therefore write a silent burst at the same moment, as they would an alarm, and
-count their host's retransmissions. Real quakes teach nothing, because their power cuts look like congestion.
+Each stream has one packet in flight, so TCP slows none of them, and a lost packet waits 200 ms or more. The
+pacer therefore keeps one window of writes. A bottleneck is a FIFO queue, so an acknowledgement on any stream
+shows that all earlier writes have left it, whether their own subscribers are fast, slow or without power.
 """
 
 import asyncio
-import logging
+import fcntl
 import math
-from collections.abc import Awaitable, Callable
-from pathlib import Path
+import termios
+import time
+from collections import deque
+from collections.abc import Sequence
 from typing import NamedTuple
 
-PROBE_INTERVAL_S = 60.0
-PROBE_STREAM_COUNT_MIN = 2000
-"""Fewer alarms fit into the queue of any link that can serve a gateway."""
-RETRANSMISSION_WAIT_S = 1.0
+from quakemesh.gateway.batch import BATCH_SIZE
 
-_PACKET_OVERHEAD_BYTES = 88
-_ALERT_PACKET_BYTES = 400
-"""A typical packed alert, which is the unit of all rates."""
-_FIRST_PROBE_PACKET_BYTES = 600
-"""Until a limit is found. An alarm may be written faster than the probe, if the core is then less busy."""
+SAMPLE_SIZE = 8
+"""Only this many streams of a batch are polled, unless it is the oldest in flight."""
+POLL_INTERVAL_S = 0.002
 
-_LOSS_TOLERANCE = 0.02
-_HEADROOM = 0.93
-_STEP_PER_STREAM = 0.06
-"""Writes a second. An additive step gives the gateways behind one link equal rates for each stream."""
-_PASS_DURATION_S_MAX = 4.0
-"""Loss that has another cause never slows a write to every stream beyond this."""
-
-_logger = logging.getLogger(__name__)
-
-
-class TcpCounters(NamedTuple):
-    """Of the whole host. `sent_count` excludes retransmissions."""
-
-    sent_count: int = 0
-    retransmitted_count: int = 0
+_QUEUE_DELAY_S, _ROUND_TRIP_FACTOR = 0.007, 1.25
+"""The window aims at this multiple of an idle path's round-trip time, plus this delay."""
+_INITIAL_RATE_MIN = 10_000
+"""Writes a second. The initial rate is otherwise one write a second for each stream."""
+_STALL_DOUBLING_S = 0.05
+"""Without any acknowledgement, as in an area without power, the window doubles in this interval."""
+_STALL_TIMEOUT_S = 0.25
+"""No write is still in the queue after this long."""
+_INITIAL_ROUND_TRIP_S = 0.05
+_ROUND_TRIP_INTERVAL_S = 1.0
+_ROUND_TRIP_COUNT = 64
+_CREDIT_S = 0.015
+"""Under `writes_per_s_max`, a worker makes up for this long a wait for its core."""
+_NO_BYTES = bytes(4)
 
 
-class Burst(NamedTuple):
-    write_count: int
-    duration_s: float
+class _Writes(NamedTuple):
+    time: float
+    descriptors: Sequence[int]
 
 
-def _compute_loss(start: TcpCounters, sent: TcpCounters, retransmitted: TcpCounters) -> float:
-    """Return the lost share of the packets up to `sent` and of their repeats up to `retransmitted`."""
-    lost_count = retransmitted.retransmitted_count - start.retransmitted_count
-    return lost_count / (lost_count + max(1, sent.sent_count - start.sent_count))
-
-
-def _count_packets(frame: bytes) -> float:
-    """The path may limit either packets or bytes."""
-    return max(1.0, (len(frame) + _PACKET_OVERHEAD_BYTES) / _ALERT_PACKET_BYTES)
-
-
-def read_tcp_counters() -> TcpCounters:
-    lines = Path("/proc/net/snmp").read_text().splitlines()
-    values = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:")), strict=True))
-    return TcpCounters(int(values["OutSegs"]), int(values["RetransSegs"]))
+def is_acknowledged(descriptor: int) -> bool:
+    """A socket that has been closed holds nothing back."""
+    try:
+        return fcntl.ioctl(descriptor, termios.TIOCOUTQ, _NO_BYTES) == _NO_BYTES
+    except (OSError, ValueError):
+        return True
 
 
 class Pacer:
-    """Rates are in writes a second. `path_rate` is infinite until a probe has lost packets."""
+    """All times are monotonic. `wait_s` is the total time for which the window has held writes back."""
 
     def __init__(self, writes_per_s_max: float = math.inf) -> None:
-        self.path_rate = math.inf
-        self.probe_rate = math.inf
+        self.wait_s = 0.0
         self._writes_per_s_max = writes_per_s_max
-        self._step_factor = 1
+        self._rate_limit_end_time = -math.inf
+        self._round_trip_s = _INITIAL_ROUND_TRIP_S
+        self._round_trips_s: deque[float] = deque(maxlen=_ROUND_TRIP_COUNT)
+        self._next_writes: asyncio.Future[_Writes] | None = None
+        self._in_flight: deque[_Writes] = deque()
+        self._in_flight_count = 0
+        self._deliveries: deque[tuple[float, float]] = deque()
+        """When writes were found to have left the bottleneck, and their count."""
+        self._poll_time = -math.inf
+        self._stall_start_time: float | None = None
 
     @property
-    def probe_frame(self) -> bytes:
-        """A comment, which subscribers ignore."""
-        packet_bytes = _FIRST_PROBE_PACKET_BYTES if self.path_rate == math.inf else _ALERT_PACKET_BYTES
-        return b":".ljust(packet_bytes - _PACKET_OVERHEAD_BYTES - 2) + b"\n\n"
+    def _target_s(self) -> float:
+        return _ROUND_TRIP_FACTOR * self._round_trip_s + _QUEUE_DELAY_S
 
-    def compute_duration_s(self, frame: bytes, write_count: int) -> float:
-        """Return for how long the writes occupy the path."""
-        rate = self.probe_rate if frame.startswith(b":") else self.path_rate
-        return write_count / min(rate / _count_packets(frame), self._writes_per_s_max)
+    def add_writes(self, descriptors: Sequence[int], now: float) -> None:
+        start_time = max(self._rate_limit_end_time, now - _CREDIT_S)
+        self._rate_limit_end_time = start_time + len(descriptors) / self._writes_per_s_max
+        self._in_flight.append(_Writes(now, descriptors))
+        self._in_flight_count += len(descriptors)
+        if self._next_writes is not None and not self._next_writes.done():
+            self._next_writes.set_result(self._in_flight[-1])
 
-    def add_probe(self, rate: float, loss: float, background_loss: float, stream_count: int) -> None:
-        """`rate` is what the probe achieved. `background_loss` is that of the heartbeats before it."""
-        excess_loss = (loss - background_loss) / (1 - background_loss)
-        if excess_loss > _LOSS_TOLERANCE + background_loss / 2:
-            self.path_rate, self._step_factor = _HEADROOM * rate * max(0.5, 1 - excess_loss), 1
-            if self.path_rate < (rate_min := stream_count / _PASS_DURATION_S_MAX):
-                self.path_rate = rate_min
-                _logger.warning("the path loses %.0f%% of %.0f writes a second", 100 * loss, rate)
-        else:
-            self.path_rate = max(self.path_rate, _HEADROOM * rate)
-            self._step_factor = min(2 * self._step_factor, 64)
-        self.probe_rate = self.path_rate + self._step_factor * _STEP_PER_STREAM * stream_count
+    def add_round_trip(self, round_trip_s: float) -> None:
+        """A low quantile leaves out the writes that met a queue, or a busy core."""
+        self._round_trips_s.append(round_trip_s)
+        self._round_trip_s = sorted(self._round_trips_s)[len(self._round_trips_s) // 8]
 
-    async def run(
-        self,
-        get_network_time: Callable[[], float],
-        write_probe: Callable[[], Awaitable[Burst | None]],
-        has_live_alert: Callable[[], bool],
-    ) -> None:
-        """`write_probe` writes to half of the streams, as many as an alarm's first pass, or returns None."""
-        try:
-            idle_counters = read_tcp_counters()
-        except OSError as error:
-            _logger.warning("writes are not paced, since TCP's counters cannot be read: %s", error)
-            return
+    async def run(self) -> None:
+        """Time the first acknowledgement of a batch each second. Most are heartbeats on an idle path.
+
+        TCP's smoothed estimate includes the handshake's delays, and its minimum no delayed acknowledgement.
+        """
         while True:
-            await asyncio.sleep(-get_network_time() % PROBE_INTERVAL_S)
-            start_counters, packet_count = read_tcp_counters(), _count_packets(self.probe_frame)
-            burst = await write_probe()
-            sent_counters = read_tcp_counters()
-            await asyncio.sleep(RETRANSMISSION_WAIT_S)
-            end_counters = read_tcp_counters()
-            if burst is not None and not has_live_alert():
-                rate = packet_count * burst.write_count / burst.duration_s
-                loss = _compute_loss(start_counters, sent_counters, end_counters)
-                background_loss = _compute_loss(idle_counters, start_counters, start_counters)
-                self.add_probe(rate, loss, background_loss, 2 * burst.write_count)
-                _logger.debug("a probe of %.0f writes a second lost %.1f%%", rate, 100 * loss)
-            idle_counters = end_counters
+            self._next_writes = asyncio.get_running_loop().create_future()
+            start_time, descriptors = await self._next_writes
+            end_time = start_time + _STALL_TIMEOUT_S
+            while not any(map(is_acknowledged, descriptors[:SAMPLE_SIZE])) and time.monotonic() < end_time:
+                await asyncio.sleep(POLL_INTERVAL_S)
+            self.add_round_trip(time.monotonic() - start_time)
+            await asyncio.sleep(_ROUND_TRIP_INTERVAL_S)
+
+    def compute_delay_s(self, stream_count: int, now: float) -> float:
+        """Return 0 if a batch may be written, and otherwise the time after which to ask again."""
+        if now < self._rate_limit_end_time:
+            return self._rate_limit_end_time - now
+        is_stalled = self._stall_start_time is not None
+        if is_stalled or self._is_window_full(stream_count, now):
+            self._poll_acknowledgements(now)
+            if self._is_window_full(stream_count, now):
+                self.wait_s += POLL_INTERVAL_S
+                return POLL_INTERVAL_S
+        return 0.0
+
+    def _is_window_full(self, stream_count: int, now: float) -> bool:
+        """Allow as many writes in flight as the path has delivered within the target round-trip time."""
+        while self._deliveries and self._deliveries[0][0] < now - self._target_s:
+            self._deliveries.popleft()
+        initial_window = max(_INITIAL_RATE_MIN, stream_count) * self._round_trip_s
+        window = max(BATCH_SIZE, sum(count for _, count in self._deliveries) or initial_window)
+        stall_factor: float = 2 ** (self._compute_stall_s(now) / _STALL_DOUBLING_S)
+        return self._in_flight_count + BATCH_SIZE / 2 > stall_factor * window
+
+    def _compute_stall_s(self, now: float) -> float:
+        return 0.0 if self._stall_start_time is None else max(0.0, now - self._stall_start_time)
+
+    def _poll_acknowledgements(self, now: float) -> None:
+        has_timed_out = self._compute_stall_s(now) > _STALL_TIMEOUT_S
+        previous_poll_time, self._poll_time = self._poll_time, now
+        for index in reversed(range(len(self._in_flight))):
+            write_time, descriptors = self._in_flight[index]
+            if has_timed_out or any(map(is_acknowledged, descriptors[: SAMPLE_SIZE if index else None])):
+                # Time that the worker has spent waiting for its core is no sign of a queue.
+                round_trip_s = 0.0 if has_timed_out else previous_poll_time - write_time
+                count = sum(len(self._in_flight.popleft().descriptors) for _ in range(index + 1))
+                self._in_flight_count -= count
+                # A burst passes the bottleneck within the target, even after a long wait behind others.
+                self._deliveries.append((now, count * self._target_s / max(self._target_s, round_trip_s)))
+                self._stall_start_time = None
+                return
+        if self._stall_start_time is None:
+            self._stall_start_time = now + self._round_trip_s

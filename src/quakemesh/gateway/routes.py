@@ -123,7 +123,7 @@ class _Handlers:
             ("can_warn", "1 while the source can warn and push is loaded.", self._can_warn_everyone()),
             ("output_problems", "Outputs that have a problem.", len(self._state.output_problems)),
             ("streams", "Open alert streams on all workers.", self._count_streams()),
-            ("path_writes_per_second", "The measured limit of one worker's path.", self._pacer.path_rate),
+            ("path_wait_seconds", "How long one worker has waited for its path.", self._pacer.wait_s),
             ("roster_version", "The version of the roster in use.", self._state.roster_version),
             ("silent_test_success_timestamp_seconds", "When the silent test last passed.", success_time),
         ):

@@ -117,11 +117,7 @@ class Worker:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._accept_connections(create_http_protocol))
                     tasks.create_task(fanout.run())
-                    tasks.create_task(
-                        self._pacer.run(
-                            self._state.get_time, fanout.write_probe, lambda: fanout.has_live_alert
-                        )
-                    )
+                    tasks.create_task(self._pacer.run())
                     tasks.create_task(self._check_timeouts(listener))
                     if self._config.tls is not None:
                         tasks.create_task(self._reload_certificate(self._config.tls))
