@@ -57,6 +57,8 @@ class _Stream:
     page: _Page
     index: int
     connection: PageConnection | None = None
+    has_failed: bool = False
+    """Until then, a stream without a connection only waits for its turn to connect, as no real page does."""
     role: str = ""
     status: Status | None = None
     due_time: float = math.inf
@@ -144,7 +146,8 @@ class PageStreams:
 
     def _review_connection(self, stream: _Stream, status: Status) -> None:
         choice, index = stream.page.choice, stream.index
-        role = "" if stream.page.streams[0].connection is None else choice.format_role(index)
+        first = stream.page.streams[0]
+        role = "" if first.has_failed and first.connection is None else choice.format_role(index)
         gateway = (
             choice.find_preferred(index) if random.random() < _RETURN_PROBABILITY else choice.current[index]
         )
@@ -185,6 +188,7 @@ class PageStreams:
         choice, index, retry_delay_s = stream.page.choice, stream.index, _RETRY_DELAY_S_MIN
         while True:
             if has_failed:
+                stream.has_failed = True
                 choice.record_failure(choice.current[index])
                 choice.current[index] = choice.find_alternative(index) or choice.current[index]
                 await asyncio.sleep(retry_delay_s * random.uniform(0.1, 1.0))
