@@ -105,7 +105,7 @@ class _Run:
             )
             await stack.enter_async_context(gateway)
         self.processes = [item for item in psutil.Process().children() if item not in other_processes]
-        gateways = [ListedGateway(address, name) for name, address in addresses.items()]
+        gateways = [ListedGateway(addresses[item.name], item.name, *item.urls) for item in domains]
         namespace, start_time = self.path.get_namespace("clients"), time.time()
         pages = start_pages(namespace, gateways, self.positions, self.options.query, _TIMEOUT_S)
         self.pipes = await asyncio.to_thread(stack.enter_context, pages)

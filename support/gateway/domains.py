@@ -12,6 +12,11 @@ async def start_domains(start_gateway, **gateway_counts):
         for name, items in ports.items()
     )
     return {
-        name: [await start_gateway(port=port, page=PageConfig(domain=domains)) for port in items]
+        name: [
+            await start_gateway(
+                port=port, page=PageConfig(domain=domains, gateway_url=f"http://127.0.0.1:{port}")
+            )
+            for port in items
+        ]
         for name, items in ports.items()
     }

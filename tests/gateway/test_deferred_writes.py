@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from quakemesh.gateway import fanout
-from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, Area
+from quakemesh.gateway.api import BACKUP_HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_S, Area
 from quakemesh.gateway.batch import Audience, Subscriber
 from quakemesh.gateway.frames import AlertFrames
 from quakemesh.gateway.priority import round_threshold
@@ -75,7 +75,7 @@ def gateway(monkeypatch):
 
 def test_alarmed_page_gets_its_alarm_on_both_streams_and_the_last_version_once(gateway):
     gateway.add_page("first", 0.3)
-    gateway.add_page("backup", 0.3, is_backup=True, first_domain="north")
+    gateway.add_page("backup", 0.3, is_backup=True, first_url="north")
     gateway.add_page("program", 0.3, alarm_intensity=None)
     for magnitude in (3.0, 3.5, 7.0, 7.1, 7.2, 7.3):
         gateway.send_version(magnitude=magnitude)
@@ -102,24 +102,23 @@ def test_pages_that_are_not_alarmed_get_the_notice_within_5_s_and_not_at_one_tim
 )
 def test_cancellations_and_links_reach_every_stream_at_once(gateway, fields):
     for name, north_degrees in (("near", 0.0), ("remote", 5.0)):
-        gateway.add_page(name, north_degrees, is_backup=True, first_domain="north")
+        gateway.add_page(name, north_degrees, is_backup=True, first_url="north")
     gateway.send_version()
     gateway.send_version(**fields)
     assert [len(gateway.list_revisions(name)) for name in ("near", "remote")] == [2, 1]
 
 
-def test_no_stream_is_silent_for_longer_than_the_heartbeat_interval(gateway):
+def test_no_stream_is_silent_for_longer_than_its_heartbeat_interval(gateway):
     for index in range(30):
-        gateway.add_page(
-            index, 0.05 * index, is_backup=index % 2 == 1, first_domain=[None, "north"][index % 2]
-        )
+        gateway.add_page(index, 0.05 * index, is_backup=index % 2 == 1, first_url=[None, "north"][index % 2])
     for magnitude in (3.0, 5.0, 6.0, 7.0):
         gateway.run_for(8)
         gateway.send_version(magnitude=magnitude, age_s=0)
     gateway.run_for(30)
     for index in range(30):
         intervals_s = np.diff([0, *(time for time, _ in gateway.writes[index]), 62])
-        assert intervals_s.max() < HEARTBEAT_INTERVAL_S + 2 * STEP_S and len(intervals_s) < 12
+        expected_s = BACKUP_HEARTBEAT_INTERVAL_S if index % 2 else HEARTBEAT_INTERVAL_S
+        assert intervals_s.max() < expected_s + 2 * STEP_S and len(intervals_s) < 12
 
 
 def test_page_that_got_a_version_after_its_expiry_is_alarmed_by_an_equal_one_at_once(gateway):
@@ -141,7 +140,7 @@ def list_sounds(position, versions):
 
 
 def test_skipped_rise_during_the_alarm_does_not_make_a_later_version_sound_again(gateway):
-    gateway.add_page("backup", is_backup=True, first_domain="north")
+    gateway.add_page("backup", is_backup=True, first_url="north")
     for interval_s, magnitude in ((0, 4.5), (25, 6.5), (8, 6.5)):
         gateway.run_for(interval_s)
         gateway.send_version(magnitude=magnitude, age_s=0)
@@ -155,7 +154,7 @@ def test_page_sounds_exactly_when_it_would_with_every_version(gateway, seed):
         (rng.gauss(0, 0.15), rng.gauss(0, 0.15), rng.choice([3.0, 4.0, 4.05, 5.45])) for _ in range(150)
     ]
     for index, offset in enumerate(offsets):
-        gateway.add_page(index, *offset, is_backup=True, first_domain="north")
+        gateway.add_page(index, *offset, is_backup=True, first_url="north")
     gateway.add_page("nowhere", None)
     for step, interval_s in enumerate([*(rng.choice([0.2, 1, 3]) for _ in range(8)), 35, 1, 1]):
         gateway.run_for(interval_s)

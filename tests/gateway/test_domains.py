@@ -10,13 +10,14 @@ import pytest
 
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
-from quakemesh.gateway import drain
+from quakemesh.gateway import drain, fanout
 from quakemesh.gateway.api import Area, compute_version_key
-from quakemesh.gateway.config import PageConfig
+from quakemesh.gateway.batch import Audience, Subscriber
+from quakemesh.gateway.config import DomainConfig, PageConfig
 from quakemesh.gateway.fanout import Fanout
 from quakemesh.gateway.listener import parse_stream_query
 from quakemesh.simulation.cluster import page_streams
-from quakemesh.simulation.cluster.gateway_choice import Gateway
+from quakemesh.simulation.cluster.gateway_choice import Gateway, GatewayChoice, rank_gateways
 from support.gateway.domains import start_domains
 from support.gateway.network import LATITUDE, LONGITUDE, open_stream
 from support.waiting import cancel_task, wait_until
@@ -28,43 +29,43 @@ async def read_health(gateway):
         return await response.json()
 
 
-async def wait_for_down_domains(gateway, expected):
-    async def has_expected_domains():
-        return (await read_health(gateway))["down_domains"] == expected
+async def wait_for_down_urls(gateway, expected):
+    async def has_expected_urls():
+        return (await read_health(gateway))["down_partners"] == sorted(item.url for item in expected)
 
-    await wait_until(has_expected_domains)
+    await wait_until(has_expected_urls)
 
 
-def test_backups_of_a_down_domain_are_written_among_the_first_streams():
+def test_backups_of_a_down_partner_are_written_among_the_first_streams():
     harness = Harness()
     harness.add_subscriber("near", 0.0)
     harness.add_subscriber("far", 0.4)
-    harness.add_subscriber("backup of east", 0.2, is_backup=True, first_domain="east")
-    harness.add_subscriber("backup of west", 0.0, is_backup=True, first_domain="west")
+    harness.add_subscriber("backup of east", 0.2, is_backup=True, first_url="east")
+    harness.add_subscriber("backup of west", 0.0, is_backup=True, first_url="west")
     harness.queue_alert()
     harness.fanout.write_next_batch()
-    harness.fanout.set_down_domains(frozenset({"east"}))
+    harness.fanout.set_down_urls(frozenset({"east"}))
     assert [name for name, _ in harness.drain_queues()] == ["near", "backup of east", "far", "backup of west"]
 
 
 @pytest.mark.parametrize(
     ("query", "expected"),
     [
-        ("backup=true&first_domain=east", "east"),
-        ("backup=true&first_domain=mars", None),
-        ("first_domain=east", None),
+        ("backup=true&first_url=east", "east"),
+        ("backup=true&first_url=mars", None),
+        ("first_url=east", None),
     ],
 )
-def test_only_a_backup_names_a_domain_and_only_one_that_is_watched(query, expected):
-    assert parse_stream_query(query, {"east"})[0].first_domain == expected
+def test_only_a_backup_names_a_gateway_and_only_one_that_is_watched(query, expected):
+    assert parse_stream_query(query, {"east"})[0].first_url == expected
 
 
 @pytest.mark.parametrize("fault", ["stopped", "cannot warn", "lacks the alert"])
-async def test_domain_is_down_while_it_does_not_deliver(network, start_gateway, monkeypatch, fault):
+async def test_partner_is_down_while_it_does_not_deliver(network, start_gateway, monkeypatch, fault):
     received = {}
-    monkeypatch.setattr(Fanout, "set_down_domains", lambda fanout, names: received.update({fanout: names}))
+    monkeypatch.setattr(Fanout, "set_down_urls", lambda fanout, names: received.update({fanout: names}))
     (east,), (west,) = (await start_domains(start_gateway, east=1, west=1)).values()
-    await wait_for_down_domains(east, [])
+    await wait_for_down_urls(east, [])
     delivery = network.issue_alert()
     if fault == "stopped":
         await west.stop()
@@ -72,25 +73,64 @@ async def test_domain_is_down_while_it_does_not_deliver(network, start_gateway, 
         west.can_warn = False
     else:
         east.publish(delivery)
-    await wait_for_down_domains(east, ["west"])
-    assert {"west"} in received.values()
+    await wait_for_down_urls(east, [west])
+    assert {west.url} in received.values()
     if fault == "stopped":
         await west.start()
     west.can_warn = True
     for gateway in (east, west):
         gateway.publish(delivery)
-    await wait_for_down_domains(east, [])
+    await wait_for_down_urls(east, [])
     assert time.time() < delivery.certificate.alert.expiry_time, "only the expiry has ended the suspicion"
 
 
-async def test_domain_is_up_while_one_of_its_gateways_delivers(start_gateway):
-    (east,), west = (await start_domains(start_gateway, east=1, west=3)).values()
-    await west[0].stop()
-    west[1].can_warn = False
-    await west[2].stop()
-    await wait_for_down_domains(east, ["west"])
-    await west[2].start()
-    await wait_for_down_domains(east, [])
+async def test_single_gateway_is_down_for_its_partners_only(start_gateway):
+    east, west = (await start_domains(start_gateway, east=2, west=4)).values()
+    await wait_for_down_urls(east[0], [])
+    await west[1].stop()
+    west[2].can_warn = False
+    await wait_for_down_urls(east[0], [west[1]])
+    await wait_for_down_urls(east[1], [west[2]])
+    await west[1].start()
+    await wait_for_down_urls(east[0], [])
+
+
+@pytest.mark.parametrize("sizes", [(1, 1), (3, 3, 3), (2, 5, 3), (1, 4)])
+def test_backup_of_a_simulated_page_is_at_a_gateway_that_watches_its_first(sizes):
+    domains = [
+        [Gateway(None, f"d{row}", f"http://{row}-{i}") for i in range(n)] for row, n in enumerate(sizes)
+    ]
+    tables = tuple(DomainConfig(items[0].domain, tuple(item.url for item in items)) for items in domains)
+    gateways = [item for items in domains for item in items]
+    # The rarest pair has a probability of 1/12.
+    pairs = {tuple(GatewayChoice(rank_gateways(item, domains)).current) for item in 500 * gateways}
+    for gateway in gateways:
+        partner_urls = PageConfig(domain=tables, gateway_url=gateway.url).list_partner_urls()
+        assert set(partner_urls) == {first.url for first, backup in pairs if backup == gateway}
+
+
+def test_backups_of_a_live_partner_begin_where_that_one_ends():
+    harness = Harness()
+    for name, north_degrees in [("near", 0.0), ("far", 0.4)]:
+        harness.add_subscriber(name, north_degrees)
+        harness.add_subscriber(f"{name} backup", north_degrees, is_backup=True, first_url="east")
+    harness.queue_alert()
+    assert [name for name, _ in harness.drain_queues()] == ["near", "far", "far backup", "near backup"]
+
+
+def test_backup_has_fewer_heartbeats_until_its_partner_is_down(monkeypatch):
+    now, times = 0, {None: [], "east": []}
+    monkeypatch.setattr(fanout, "get_uptime_s", lambda: now)
+    worker = Fanout(time.time, lambda: b"status")
+    for url, items in times.items():
+        audience = Audience(is_backup=True, first_url=url)
+        worker.add_subscriber(Subscriber(audience, -1, lambda _, items=items: items.append(now)))
+    for now in range(101):
+        if now == 80:
+            worker.set_down_urls(frozenset({"east"}))
+        while worker.has_work:
+            worker.write_next_batch()
+    assert times == {None: list(range(10, 101, 10)), "east": [4, 34, 64, 81, 91]}
 
 
 @pytest.mark.parametrize(
@@ -99,6 +139,7 @@ async def test_domain_is_up_while_one_of_its_gateways_delivers(start_gateway):
         ('backup_urls = ["http://a"]\n[[domain]]\nname = "x"\nurls = ["http://b"]', "not both"),
         ('[[domain]]\nname = "x"\nurls = ["http://a"]\n[[domain]]\nname = "x"\nurls = ["http://b"]', "name"),
         ('[[domain]]\nname = "x"\nurls = ["http://a"]\n[[domain]]\nname = "y"\nurls = ["http://a/"]', "once"),
+        ('gateway_url = "http://b"\n[[domain]]\nname = "x"\nurls = ["http://a"]', "is in no"),
     ],
 )
 def test_ambiguous_domains_are_refused(tmp_path, text, message):
@@ -154,7 +195,9 @@ async def test_simulated_pages_leave_drained_and_stopped_gateways(
     monkeypatch.setattr(page_streams, "_TIMER_INTERVAL_S", 0.01)
     domains = await start_domains(start_gateway, east=1, west=1, north=1, south=1)
     east, west, north, south = (items[0] for items in domains.values())
-    listed = [Gateway(("127.0.0.1", items[0].config.port), name) for name, items in domains.items()]
+    listed = [
+        Gateway(("127.0.0.1", items[0].config.port), name, items[0].url) for name, items in domains.items()
+    ]
     streams, alarmed, open_counts, page_count = page_streams.PageStreams(uses_tls=False), set(), [], 20
     for index in range(page_count):
         ranking, area = random.Random(index).sample(listed, 4), Area.from_position(LATITUDE, LONGITUDE)

@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import itertools
 import random
 import time
 
@@ -50,6 +51,25 @@ COUNT_CHOICES = """async (settings) => {
   const choices = Array.from({ length: 3000 }, () => new GatewayChoice(rankGateways(settings, "")));
   return choices.map(({ current }) => current.map(({ url }) => url));
 }"""
+CREATE_SILENT_STREAMS = """async () => {
+  const modules = ["./gateways.js", "./stream.js", "./selectors.js"].map((name) => import(name));
+  const [{ GatewayChoice }, { GatewayStream }, { selectStatus }] = await Promise.all(modules);
+  const sources = [];
+  window.EventSource = class extends EventTarget {
+    constructor() { super(); sources.push(this); }
+    close() { this.isClosed = true; }
+  };
+  const choice = new GatewayChoice(["a", "b"].map((url) => ({ url, domain: url })));
+  const handlers = { getPosition: () => null, listKnownAlerts: () => [], onStatus() {} };
+  const streams = [0, 1].map((index) => new GatewayStream(choice, index, handlers));
+  streams.forEach((stream) => stream.connect());
+  const data = JSON.stringify({ time: Date.now() / 1000, can_warn: true });
+  sources.forEach((source) => source.dispatchEvent(new MessageEvent("status", { data })));
+  window.describeStreams = () => {
+    streams.forEach((stream) => stream.checkSilence());
+    return [selectStatus(streams, [0, 0], true), ...sources.slice(0, 2).map(({ isClosed }) => !isClosed)];
+  };
+}"""
 
 
 async def wait_for_streams(page, domains, is_expected=lambda _gateways, _urls: True):
@@ -79,11 +99,11 @@ def open_domains(page, start_gateway):
     return open_page
 
 
-async def test_pages_spread_over_all_gateways_and_never_use_one_domain_twice(page, gateway):
+async def test_pages_spread_over_all_gateways_and_choose_partners_in_two_domains(page, gateway):
     await page.goto(gateway.url)
     domains = [{"name": name, "urls": [f"{name}1", f"{name}2"]} for name in "abc"]
     pairs = await page.evaluate(COUNT_CHOICES, {"domain": domains})
-    assert all(first[0] != backup[0] for first, backup in pairs)
+    assert all(first[0] != backup[0] and first[1] == backup[1] for first, backup in pairs)
     # 500 each, with a standard deviation of 20.
     for urls in zip(*pairs, strict=True):
         assert len(set(urls)) == 6 and all(urls.count(url) > 350 for url in set(urls))
@@ -93,7 +113,10 @@ async def test_simulated_pages_choose_as_the_page_does(page, gateway):
     rng, cases, expected = random.Random(0), [], []
     for _ in range(200):
         names = rng.choice([[None], ["a"], ["a", "b"], ["a", "b", "c"]])
-        ranking = [Gateway(f"url{index}", rng.choice(names)) for index in range(rng.randint(1, 6))]
+        ranking = [
+            Gateway(url, rng.choice(names), url)
+            for url in map("http://a:{}".format, range(rng.randint(1, 6)))
+        ]
         choice, results = GatewayChoice(ranking), []
         for index in (steps := rng.choices(range(len(choice.current)), k=8)):
             choice.record_failure(choice.current[index])
@@ -104,6 +127,24 @@ async def test_simulated_pages_choose_as_the_page_does(page, gateway):
         expected.append(results)
     await page.goto(gateway.url)
     assert await page.evaluate(RUN_CHOICES, cases) == expected
+
+
+async def test_backup_outlasts_its_longer_heartbeat_interval_but_keeps_no_page_ready(page, gateway):
+    await page.clock.install(time=0)
+    await page.goto(f"{gateway.url}/settings.json")
+    await page.clock.pause_at(3600)
+    await page.evaluate(CREATE_SILENT_STREAMS)
+    states = {}
+    for start_s, end_s in itertools.pairwise([0, 12, 14, 31, 44, 46]):
+        await page.clock.run_for(1000 * (end_s - start_s))
+        states[end_s] = await page.evaluate("describeStreams()")
+    assert states == {
+        12: ["ready", True, True],
+        14: ["disconnected", True, True],
+        31: ["connecting", False, True],
+        44: ["disconnected", False, True],
+        46: ["disconnected", False, False],
+    }
 
 
 async def test_page_survives_the_loss_of_one_domain_after_another(page, network, open_domains):
@@ -157,9 +198,9 @@ async def test_page_stays_with_a_draining_gateway_while_no_other_answers(
     await wait_for_streams(page, domains, lambda gateways, _: gateways == [spare, backup])
 
 
-async def test_backup_names_the_new_domain_and_the_page_returns_to_a_restarted_gateway(page, open_domains):
+async def test_backup_names_the_new_gateway_and_the_page_returns_to_a_restarted_gateway(page, open_domains):
     def has_correct_label(gateways, urls):
-        return urls[1].query.get("first_domain") == find_domain(domains, gateways[0])
+        return urls[1].query.get("first_url") == gateways[0].url
 
     await page.add_init_script(SHORTEN_REVIEWS)
     domains, (first, _) = await open_domains(east=1, west=1, north=1)

@@ -17,6 +17,8 @@ REPLAY_DURATION_S = 900.0
 """A new stream gets an event's newest version for this long after it was issued."""
 
 HEARTBEAT_INTERVAL_S = 10.0
+BACKUP_HEARTBEAT_INTERVAL_S = 30.0
+"""While the gateway of the subscriber's first stream delivers, and so has the shorter interval."""
 HEARTBEAT_TIMEOUT_S = 13.0
 """After this long without an event, the last heartbeat no longer shows that its gateway can warn."""
 EPOCH_PAGE_SIZE = 1000

@@ -28,8 +28,8 @@ class Audience(NamedTuple):
     is_relay: bool = False
     alarm_intensity: float | None = None
     """With one, only the versions that can change an alarm at that threshold are written at once."""
-    first_domain: str | None = None
-    """Of a backup, the failure domain to which its subscriber's first stream leads."""
+    first_url: str | None = None
+    """Of a backup, the partner gateway that has its subscriber's first stream."""
 
 
 @dataclass(slots=True, eq=False)

@@ -64,6 +64,8 @@ class PageConfig(Table, frozen=True):
     alarm_intensity: Intensity = DEFAULT_ALARM_INTENSITY
     backup_urls: tuple[HttpUrl, ...] = ()
     domain: Annotated[tuple[DomainConfig, ...], msgspec.Meta(max_length=8)] = ()
+    gateway_url: HttpUrl | None = None
+    """This gateway's URL in `domain`. Without it, every listed gateway is a partner."""
 
     def __post_init__(self) -> None:
         if self.domain and self.backup_urls:
@@ -73,10 +75,29 @@ class PageConfig(Table, frozen=True):
             raise ValueError("[[page.domain]]: expected a different name in each table")
         if self.domain and len(urls) < len(self.peer_urls):
             raise ValueError("[[page.domain]]: expected each URL only once")
+        if self.gateway_url is not None and (self.backup_urls or self.gateway_url.rstrip("/") not in urls):
+            raise ValueError(f"page.gateway_url: {self.gateway_url} is in no [[page.domain]] table")
 
     @property
     def peer_urls(self) -> tuple[str, ...]:
         return (*self.backup_urls, *(url for item in self.domain for url in item.urls))
+
+    def list_partner_urls(self) -> list[str]:
+        """Return the gateways whose pages have their backups here.
+
+        Each domain's URLs divide the interval from 0 to 1. A page uses those that contain one random point.
+        """
+        domains = [[url.rstrip("/") for url in domain.urls] for domain in self.domain]
+        if self.gateway_url is None or len(domains) == 1:
+            return [url for urls in domains for url in urls]
+        (own_urls,) = (urls for urls in domains if self.gateway_url.rstrip("/") in urls)
+        index, count = own_urls.index(self.gateway_url.rstrip("/")), len(own_urls)
+        return [
+            url
+            for urls in domains
+            if urls is not own_urls
+            for url in urls[index * len(urls) // count : math.ceil((index + 1) * len(urls) / count)]
+        ]
 
 
 class SilentTestConfig(Table, frozen=True):

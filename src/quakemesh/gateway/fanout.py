@@ -13,7 +13,12 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, REPLAY_DURATION_S, StreamFormat
+from quakemesh.gateway.api import (
+    BACKUP_HEARTBEAT_INTERVAL_S,
+    HEARTBEAT_INTERVAL_S,
+    REPLAY_DURATION_S,
+    StreamFormat,
+)
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Batch, Subscriber
 from quakemesh.gateway.frames import AlertFrames
 from quakemesh.gateway.heartbeats import HeartbeatSchedule
@@ -29,10 +34,11 @@ AUDIENCE_COUNT_MAX = 4096
 """Subscribers of further audiences are served as if they had given no area and no threshold."""
 
 FULL_DELAY_STREAM_COUNT = 10_000
-"""With fewer streams, the two delays below shrink in proportion, since the writes then cost little."""
+"""With fewer streams, the delays below shrink in proportion, since the writes then cost little."""
 NOTICE_DELAYS_S = (2.0, 4.5)
 """From an event's first version. Most alarms of a large quake precede the notice, and so replace it."""
 REFRESH_DELAYS_S = (0.7 * HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_S)
+_PROMOTION_DELAYS_S = (0.0, HEARTBEAT_INTERVAL_S / 2)
 _IDLE_S_MIN = 0.1
 """Heartbeats are written in groups, since a wake-up costs as much as 20 writes."""
 
@@ -90,7 +96,7 @@ class Fanout:
         """None is empty, and each has its most urgent write last."""
         self._background_queue: dict[tuple[Batch, EncodeFrame], None] = {}
         self._heartbeats = HeartbeatSchedule()
-        self._down_domains: frozenset[str] = frozenset()
+        self._down_urls: frozenset[str] = frozenset()
         self._has_work = asyncio.Event()
         self._has_no_alarm = asyncio.Event()
         self._has_no_alarm.set()
@@ -167,12 +173,16 @@ class Fanout:
                 self._background_queue[batch, encode_frame] = None
         self._has_work.set()
 
-    def set_down_domains(self, domains: frozenset[str]) -> None:
-        """Rank the backups of streams to `domains` as first streams."""
-        self._down_domains = domains
+    def set_down_urls(self, urls: frozenset[str]) -> None:
+        """Serve the backups of streams to `urls` as first streams."""
+        new_urls, self._down_urls, now = urls - self._down_urls, urls, get_uptime_s()
+        for batch in self._list_batches():
+            if batch.audience.first_url in new_urls:
+                self._heartbeats.advance_batch(batch, now, self._scale_delays(_PROMOTION_DELAYS_S))
+        self._has_work.set()
         for event in self._events.values():
             if event.outdated:
-                self._plan_writes(event, get_uptime_s())
+                self._plan_writes(event, now)
 
     async def wait_for_alarm_writes(self) -> None:
         """Return once no queued write can sound an alarm."""
@@ -209,6 +219,8 @@ class Fanout:
             batch, frame = key[0], key[1]()
         elif (due_batch := self._heartbeats.take_due_batch(now)) is not None:
             batch, frame = due_batch, self._encode_heartbeat() + self._take_deferred_frames(due_batch, now)
+            if not self._needs_refresh(batch.audience):
+                self._heartbeats.postpone_batch(batch, now, 2 * (BACKUP_HEARTBEAT_INTERVAL_S,))
         else:
             return 0
         descriptors = batch.list_descriptors()
@@ -222,28 +234,32 @@ class Fanout:
     def _plan_writes(self, event: _Event, now: float) -> None:
         areas = (audience.area for audience in self._batches)
         ranking = Ranking(event.newest, event.baseline, areas, self._alarm_intensity, now)
-        scale, queue = min(1.0, self._stream_count / FULL_DELAY_STREAM_COUNT), []
+        queue = []
         for batch, previous in event.outdated.items():
             audience = batch.audience
-            is_backup = audience.is_backup and audience.first_domain not in self._down_domains
+            is_backup = audience.is_backup and audience.first_url not in self._down_urls
             if (priority := ranking.rank_write(audience, previous, is_backup)).urgency < Urgency.DEFERRED:
                 queue.append((priority, batch))
             elif self._needs_refresh(audience):
                 delays_s = REFRESH_DELAYS_S if previous or is_backup else NOTICE_DELAYS_S
-                self._heartbeats.advance_batch(batch, now, (scale * delays_s[0], scale * delays_s[1]))
+                self._heartbeats.advance_batch(batch, now, self._scale_delays(delays_s))
         self._queues.pop(event, None)
         if queue:
             self._queues[event] = sorted(queue, key=lambda item: item[0])[::-1]
         self._update_alarm_flag()
         self._has_work.set()
 
+    def _scale_delays(self, delays_s: tuple[float, float]) -> tuple[float, float]:
+        scale = min(1.0, self._stream_count / FULL_DELAY_STREAM_COUNT)
+        return scale * delays_s[0], scale * delays_s[1]
+
     def _update_alarm_flag(self) -> None:
         has_alarm = any(queue[-1][0].urgency <= Urgency.ALARM for queue in self._queues.values())
         (self._has_no_alarm.clear if has_alarm else self._has_no_alarm.set)()
 
     def _needs_refresh(self, audience: Audience) -> bool:
-        """A backup needs no live deferred version while the domain of its first stream delivers."""
-        return audience.first_domain is None or audience.first_domain in self._down_domains
+        """A backup needs no live deferred version while the gateway of its first stream delivers."""
+        return audience.first_url is None or audience.first_url in self._down_urls
 
     def _take_deferred_frames(self, batch: Batch, now: float) -> bytes:
         """Every stream gets an event's last version, at the latest when that has expired."""
@@ -257,7 +273,7 @@ class Fanout:
     def _find_open_batch(self, audience: Audience) -> Batch:
         """Return a batch that has every newest version, as a subscriber does after its replay."""
         if audience not in self._batches and len(self._batches) >= AUDIENCE_COUNT_MAX:
-            audience = audience._replace(area=None, alarm_intensity=None, first_domain=None)
+            audience = audience._replace(area=None, alarm_intensity=None, first_url=None)
         batches = self._batches.setdefault(audience, [])
         tables = [event.outdated for event in self._events.values() if event.outdated]
         for batch in reversed(batches):

@@ -58,8 +58,8 @@ class LoadUpdate(msgspec.Struct, frozen=True):
     stream_count: int
 
 
-class DomainsUpdate(msgspec.Struct, frozen=True):
-    down_domains: frozenset[str]
+class PartnersUpdate(msgspec.Struct, frozen=True):
+    down_urls: frozenset[str]
 
 
 class DrainUpdate(msgspec.Struct, frozen=True):
@@ -87,7 +87,7 @@ class ShadowWarning(msgspec.Struct, frozen=True):
 _QuietUpdate = (
     SignedExplanation | SilentTestProof | SilentTestState | OperatorNotice | ShadowWarning | CapHistory
 )
-_GatewayUpdate = LoadUpdate | DomainsUpdate | DrainUpdate | OutputStatus
+_GatewayUpdate = LoadUpdate | PartnersUpdate | DrainUpdate | OutputStatus
 Update = KeysUpdate | EpochsUpdate | StatusUpdate | _GatewayUpdate | WarningState | _QuietUpdate
 PublishUpdate = Callable[[Update], None]
 SubmitOrder = Callable[[SignedOrder | SignedExplanation | OutputStatus], None]
@@ -100,7 +100,7 @@ class FeedState:
         self.status = StatusUpdate(can_warn=False)
         self.keys: KeysUpdate | None = None
         self.load: LoadUpdate | None = None
-        self.domains: DomainsUpdate | None = None
+        self.partners: PartnersUpdate | None = None
         self.drain: DrainUpdate | None = None
         self.silent_test: SilentTestState | None = None
         self.epoch_changes: tuple[EpochChange, ...] = ()
@@ -144,8 +144,8 @@ class FeedState:
                 self.status = update
             case LoadUpdate():
                 self.load = update
-            case DomainsUpdate():
-                self.domains = update
+            case PartnersUpdate():
+                self.partners = update
             case DrainUpdate():
                 self.drain = update
             case SilentTestState():
@@ -184,7 +184,7 @@ class FeedState:
         return [
             *(
                 update
-                for update in (self.keys, self.silent_test, self.domains, self.drain)
+                for update in (self.keys, self.silent_test, self.partners, self.drain)
                 if update is not None
             ),
             EpochsUpdate(self.epoch_changes, self.rival_changes),

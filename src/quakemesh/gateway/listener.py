@@ -40,7 +40,7 @@ _STREAM_HEAD = (
 )
 
 
-def parse_stream_query(query: str, watched_domains: Container[str]) -> tuple[Audience, Replay]:
+def parse_stream_query(query: str, partner_urls: Container[str]) -> tuple[Audience, Replay]:
     """A ValueError's message is for the client."""
     parameters = dict(parse_qsl(query))
     stream_format = parameters.get("format", "json")
@@ -53,8 +53,8 @@ def parse_stream_query(query: str, watched_domains: Container[str]) -> tuple[Aud
         raise ValueError("since: expected a Unix time in whole seconds")
     threshold = _parse_intensity(parameters["alarm_intensity"]) if "alarm_intensity" in parameters else None
     audience = Audience(area, cast(StreamFormat, stream_format), is_backup, is_relay, threshold)
-    if is_backup and (domain := parameters.get("first_domain", "")) in watched_domains:
-        audience = audience._replace(first_domain=domain)
+    if is_backup and (url := parameters.get("first_url", "")) in partner_urls:
+        audience = audience._replace(first_url=url)
     return audience, Replay(float(since or math.inf), frozenset(parameters.get("known", "").split(".")))
 
 
@@ -89,14 +89,14 @@ class Listener:
         encode_explanations: EncodeFrame,
         stream_count_max: int,
         tls_context: ssl.SSLContext | None,
-        watched_domains: Container[str],
+        partner_urls: Container[str],
     ) -> None:
         self.fanout = fanout
         self.encode_heartbeat = encode_heartbeat
         self.encode_explanations = encode_explanations
         self.stream_count_max = stream_count_max
         self.tls_context = tls_context
-        self.watched_domains = watched_domains
+        self.partner_urls = partner_urls
         self.streams: set[Connection] = set()
         self.request_deadlines: dict[Connection, float] = {}
 
@@ -199,7 +199,7 @@ class Connection(asyncio.Protocol):
             self._reject_request(HTTPStatus.SERVICE_UNAVAILABLE, "the gateway is at its connection limit")
             return
         try:
-            audience, replay = parse_stream_query(query, listener.watched_domains)
+            audience, replay = parse_stream_query(query, listener.partner_urls)
         except ValueError as error:
             self._reject_request(HTTPStatus.BAD_REQUEST, str(error))
             return

@@ -108,6 +108,9 @@ class Ranking:
         has_deadline = urgency is Urgency.ALARM and audience.area is not None
         previous_issued_time = 0.0 if previous is None or has_deadline else previous.alert.issued_time
         s_arrival_time = self._arrival_times[self._rows[audience.area]]
+        if is_backup and audience.first_url is not None:
+            # The partner is alive, so a backup can only gain where that one is slow: at the end of its order.
+            s_arrival_time = -s_arrival_time
         return Priority(urgency, alert.drill, previous_issued_time, is_backup, s_arrival_time)
 
     def _adds_alarms(self, audience: Audience, previous: AlertFrames | None) -> bool:

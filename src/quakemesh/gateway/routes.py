@@ -110,7 +110,7 @@ class _Handlers:
                 "epoch_number": self._state.epoch_number,
                 "stream_count": self._count_streams(),
                 "is_draining": self._state.drain is not None,
-                "down_domains": sorted(self._state.domains.down_domains if self._state.domains else ()),
+                "down_partners": sorted(self._state.partners.down_urls if self._state.partners else ()),
                 "silent_test": msgspec.to_builtins(self._state.silent_test),
                 "output_problems": {name: item.problem for name, item in self._state.output_problems.items()},
             }

@@ -9,12 +9,12 @@ from collections.abc import Iterator
 from quakemesh.gateway.catalog_watch import CatalogWatch
 from quakemesh.gateway.conditions import Conditions
 from quakemesh.gateway.config import GatewayConfig
-from quakemesh.gateway.domain_watch import DomainWatch
 from quakemesh.gateway.drain import drain_gateway
 from quakemesh.gateway.feed import FeedState, PublishUpdate, ShadowWarning, StatusUpdate, Update
 from quakemesh.gateway.history_file import create_history_store
 from quakemesh.gateway.outputs.group import OutputGroup
 from quakemesh.gateway.outputs.status import OutputStatus
+from quakemesh.gateway.partner_watch import PartnerWatch
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.gateway.silent_test import SilentTester
 from quakemesh.gateway.sources import MeshSource, Source, UpstreamSource
@@ -86,7 +86,7 @@ async def serve_source(
         # As a callback, so that the workers' pipes are written first.
         asyncio.get_running_loop().call_soon(output_group.publish_update, merged)
         if isinstance(merged, WarningState):
-            domain_watch.expect_echoes(merged)
+            partner_watch.expect_echoes(merged)
         if store is not None and isinstance(merged, WarningState | ShadowWarning):
             store.mark_changed()
 
@@ -97,7 +97,7 @@ async def serve_source(
             source.submit_order(order)
 
     _validate_key_files(config)
-    domain_watch = DomainWatch(config.page.domain, publish_update)
+    partner_watch = PartnerWatch(config.page.list_partner_urls(), publish_update, lambda: state.can_warn)
     output_group = OutputGroup(config, state, source.history_file, publish_update)
     store = create_history_store(source.history_file, state, restore_update) if source.history_file else None
     with _bind_sockets(config) as server_sockets:
@@ -116,7 +116,7 @@ async def serve_source(
                 source.run(publish_update),
                 workers.run(report_ready),
                 output_group.run(),
-                domain_watch.run(),
+                partner_watch.run(),
             ]
             if isinstance(source, MeshSource):
                 coroutines.append(_run_monitoring(config, source, publish_update))

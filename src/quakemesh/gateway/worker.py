@@ -17,7 +17,7 @@ from quakemesh.gateway.api import REPLAY_DURATION_S, Heartbeat
 from quakemesh.gateway.collector import Collector
 from quakemesh.gateway.config import GatewayConfig, TlsConfig
 from quakemesh.gateway.fanout import Fanout
-from quakemesh.gateway.feed import STATUS_INTERVAL_S, DomainsUpdate, FeedState, SubmitOrder, Update
+from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, PartnersUpdate, SubmitOrder, Update
 from quakemesh.gateway.frames import (
     AlertFrames,
     encode_explanation,
@@ -82,7 +82,7 @@ class Worker:
             self._encode_explanations,
             file_count - overhead_count,
             tls_context,
-            {domain.name for domain in config.page.domain},
+            frozenset(config.page.list_partner_urls()),
         )
 
     @property
@@ -98,8 +98,8 @@ class Worker:
             self._queue_versions(update)
             if update.explanation is not None and update.explanation != (known and known.explanation):
                 self._fanout.queue_background(functools.partial(encode_explanation, update.explanation))
-        elif isinstance(update, DomainsUpdate):
-            self._fanout.set_down_domains(update.down_domains)
+        elif isinstance(update, PartnersUpdate):
+            self._fanout.set_down_urls(update.down_urls)
         elif isinstance(update, SilentTestProof):
             self._fanout.queue_background(functools.partial(encode_test_proof, update), "signed")
         self._release_held_versions()

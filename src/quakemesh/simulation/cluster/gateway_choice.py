@@ -1,7 +1,9 @@
 """Which gateways a simulated page's streams use: the port of `web/resident/gateways.js`."""
 
+import random
 from collections.abc import Sequence
 from typing import NamedTuple
+from urllib.parse import quote
 
 from quakemesh.protocol.roster import Address
 
@@ -9,6 +11,16 @@ from quakemesh.protocol.roster import Address
 class Gateway(NamedTuple):
     address: Address
     domain: str | None = None
+    url: str = ""
+
+
+def rank_gateways(first: Gateway, domains: Sequence[Sequence[Gateway]]) -> list[Gateway]:
+    """Return a random ranking that begins with `first` and its partners."""
+    siblings = next(gateways for gateways in domains if gateways[0].domain == first.domain)
+    point = (siblings.index(first) + random.random()) / len(siblings)
+    partners = [gateways[int(point * len(gateways))] for gateways in domains if gateways is not siblings]
+    others = list(set().union(*domains).difference(partners, [first]))
+    return [first, *random.sample(partners, len(partners)), *random.sample(others, len(others))]
 
 
 class GatewayChoice:
@@ -40,5 +52,6 @@ class GatewayChoice:
         self._order = sorted(self._order, key=lambda item: (item == failed, item.domain == failed.domain))
 
     def format_role(self, index: int) -> str:
-        domain = self.current[0].domain
-        return "" if index == 0 else "&backup=true" + ("" if domain is None else f"&first_domain={domain}")
+        _, domain, url = self.current[0]
+        label = "" if domain is None else f"&first_url={quote(url, safe='')}"
+        return "" if index == 0 else f"&backup=true{label}"

@@ -33,7 +33,7 @@ _TIMER_INTERVAL_S = 1.0
 _TIMER_BATCH_SIZE = 500
 # These are the values of the page's `stream.js`.
 _CONNECT_TIMEOUT_S = 15.0
-_SILENCE_TIMEOUT_S = 25.0
+_SILENCE_TIMEOUT_S, _BACKUP_EXTRA_INTERVAL_S = 25.0, 20.0
 _RETRY_DELAY_S_MIN, _RETRY_DELAY_S_MAX = 0.5, 8.0
 _PROBE_DELAY_S_MIN, _PROBE_DELAY_S_MAX = 4.0, 60.0
 _REPLACEMENT_TIMEOUT_S = 8.0
@@ -117,7 +117,8 @@ class PageStreams:
         for stream in streams:
             if (connection := stream.connection) is None:
                 continue
-            if now > connection.read_time + _SILENCE_TIMEOUT_S:
+            extra_interval_s = _BACKUP_EXTRA_INTERVAL_S if "first_url" in stream.role else 0.0
+            if now > connection.read_time + _SILENCE_TIMEOUT_S + extra_interval_s:
                 self._reconnect_stream(stream)
             elif connection.status != stream.status:
                 self._cancel_task(stream)

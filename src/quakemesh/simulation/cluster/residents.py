@@ -6,9 +6,9 @@ import datetime
 import gc
 import itertools
 import math
-import random
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple
@@ -26,7 +26,7 @@ from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.types import BoolArray, FloatArray
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.compaction import pack_rows
-from quakemesh.simulation.cluster.gateway_choice import Gateway
+from quakemesh.simulation.cluster.gateway_choice import Gateway, rank_gateways
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
 from quakemesh.simulation.cluster.page_connection import AlertHandler
@@ -77,11 +77,11 @@ class ResidentGroup:
     async def run_clients(self) -> None:
         host, streams = self._host, self._streams
         gc.disable()  # A collection would count as latency.
-        members = dict.fromkeys(host.plan.list_chained_gateways(self._member))
-        own_gateway, *other_gateways = (_describe_gateway(host, member) for member in members)
+        members = host.plan.list_chained_gateways(self._member)
+        own_gateway, domains = _describe_gateway(host, members[0]), _group_gateways(host, members)
         for index, position in enumerate(self._positions.tolist()):
             # A group consists of the pages whose random ranking begins with its gateway.
-            ranking = [own_gateway, *random.sample(other_gateways, len(other_gateways))]
+            ranking = rank_gateways(own_gateway, domains)
             streams.add_page(ranking, Area.from_position(*position), partial(self._create_handler, index))
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -151,15 +151,23 @@ class ResidentGroup:
 
 
 def _describe_gateway(host: Host, member: int) -> Gateway:
-    return Gateway(host.addresses.gateways[member], str(get_failure_domain(member)))
+    scheme, address = "https" if host.plan.scenario.residents.tls else "http", host.addresses.gateways[member]
+    return Gateway(address, str(get_failure_domain(member)), "{}://{}:{}".format(scheme, *address))
 
 
-def _list_domains(host: Host) -> tuple[DomainConfig, ...]:
-    scheme, urls = "https" if host.plan.scenario.residents.tls else "http", defaultdict(list)
-    for member in host.plan.chained_gateways:
-        address, domain = _describe_gateway(host, member)
-        urls[str(domain)].append("{}://{}:{}".format(scheme, *address))
-    return tuple(DomainConfig(name, tuple(items)) for name, items in urls.items())
+def _group_gateways(host: Host, members: Iterable[int]) -> list[list[Gateway]]:
+    domains = defaultdict(list)
+    for member in sorted(set(members)):
+        domains[get_failure_domain(member)].append(_describe_gateway(host, member))
+    return list(domains.values())
+
+
+def _build_page_config(host: Host, member: int) -> PageConfig:
+    domains = tuple(
+        DomainConfig(str(gateways[0].domain), tuple(gateway.url for gateway in gateways))
+        for gateways in _group_gateways(host, host.plan.chained_gateways)
+    )
+    return PageConfig(domain=domains, gateway_url=_describe_gateway(host, member).url)
 
 
 async def run_chained_gateway(host: Host, member: int) -> None:
@@ -170,7 +178,7 @@ async def run_chained_gateway(host: Host, member: int) -> None:
         port=port,
         upstream=UpstreamConfig(tuple(host.list_gateway_urls(member)), host.plan.network_key.hex()),
         tls=_write_certificate(host.data_directory / f"gateway-{member}.pem") if spec.tls else None,
-        page=PageConfig(domain=_list_domains(host) if spec.backup_streams else ()),
+        page=_build_page_config(host, member) if spec.backup_streams else PageConfig(),
     )
     if spec.writes_per_s_max is not None:
         config = msgspec.structs.replace(config, writes_per_s_max=spec.writes_per_s_max)

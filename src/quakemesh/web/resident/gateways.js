@@ -1,12 +1,21 @@
 // Which gateways a page's two streams use. `simulation/cluster/gateway_choice.py` is the port for simulated residents.
 
-/** Return the gateways in this page's order of preference, which is random, so that no balancer is needed. */
+/**
+ * Return the gateways in this page's order of preference, which is random, so that no balancer is needed.
+ * It begins with one gateway of each domain. Those are partners, which watch one another (`PageConfig.list_partner_urls`).
+ */
 export function rankGateways(settings, ownUrl) {
   const shuffle = (items) =>
     items.map((item) => [Math.random(), item]).sort(([a], [b]) => a - b).map(([, item]) => item);
   const build = (url, domain) => ({ url: url.replace(/\/$/, ""), domain });
-  const listed = (settings.domain ?? []).flatMap(({ name, urls }) => urls.map((url) => build(url, name)));
-  if (listed.length > 0) return shuffle(listed);
+  const domains = (settings.domain ?? []).map(({ name, urls }) => urls.map((url) => build(url, name)));
+  if (domains.length > 0) {
+    const [first, ...others] = shuffle(domains.flat());
+    const siblings = domains.find((gateways) => gateways.includes(first));
+    const point = (siblings.indexOf(first) + Math.random()) / siblings.length;
+    const partners = new Set(domains.map((gateways) => gateways[Math.floor(point * gateways.length)]));
+    return [first, ...others.sort((a, b) => partners.has(b) - partners.has(a))];
+  }
   // All gateways can share one list.
   const backupUrls = settings.backup_urls.filter((url) => new URL(url).href !== ownUrl);
   return [".", ...shuffle(backupUrls)].map((url) => build(url, null));
@@ -50,7 +59,7 @@ export class GatewayChoice {
 
   /** Return the parameters that tell a gateway when to serve the stream. */
   formatRole(index) {
-    const { domain } = this.current[0];
-    return index === 0 ? "" : `&backup=true${domain === null ? "" : `&first_domain=${domain}`}`;
+    const { url, domain } = this.current[0];
+    return index === 0 ? "" : `&backup=true${domain === null ? "" : `&first_url=${encodeURIComponent(url)}`}`;
   }
 }

@@ -9,6 +9,8 @@ const CONNECT_TIMEOUT_MS = 15_000;
 // Heartbeats come every 10 s. The connection outlasts the status, because a reconnection costs a busy gateway 30 writes.
 const STATUS_TIMEOUT_S = 13;
 const SILENCE_TIMEOUT_S = 25;
+// A backup gets one every 30 s while the first stream's gateway delivers.
+const BACKUP_EXTRA_INTERVAL_S = 20;
 const RETRY_DELAY_MS_MIN = 500;
 const RETRY_DELAY_MS_MAX = 8000;
 // The wait doubles, because all pages ask at once when the whole network cannot warn.
@@ -55,6 +57,15 @@ export class GatewayStream {
     return this.#choice.current[this.#index];
   }
 
+  get #extraIntervalS() {
+    return this.#role.includes("first_url") ? BACKUP_EXTRA_INTERVAL_S : 0;
+  }
+
+  /** Whether this is a backup whose next heartbeat is not due yet, although the last one may be too old to count. */
+  isStandingBy() {
+    return this.heartbeat !== null && getLocalTime() - this.#eventTime <= STATUS_TIMEOUT_S + this.#extraIntervalS;
+  }
+
   /** Whether the gateway has sent nothing for so long that it may hang. */
   isOverdue() {
     return this.heartbeat !== null && getLocalTime() - this.#eventTime > STATUS_TIMEOUT_S;
@@ -62,7 +73,8 @@ export class GatewayStream {
 
   /** Call this periodically. It returns true if it drops the connection, whose buffered events may be old. */
   checkSilence() {
-    const isSilent = getLocalTime() - this.#eventTime > SILENCE_TIMEOUT_S || getLastStepTime() > this.#eventTime;
+    const timeoutS = SILENCE_TIMEOUT_S + this.#extraIntervalS;
+    const isSilent = getLocalTime() - this.#eventTime > timeoutS || getLastStepTime() > this.#eventTime;
     const isStale = this.#source !== null && (isSilent || !mayConnect());
     if (isStale) this.scheduleReconnect();
     return isStale;
@@ -205,7 +217,7 @@ export class GatewayStream {
     const isDelayed =
       this.heartbeat &&
       sample.clockOffsetS < this.#reference.clockOffsetS &&
-      sample.time - this.#reference.time < SILENCE_TIMEOUT_S;
+      sample.time - this.#reference.time < SILENCE_TIMEOUT_S + this.#extraIntervalS;
     if (!isDelayed) this.#reference = sample;
     const previous = this.heartbeat;
     this.heartbeat = heartbeat;
