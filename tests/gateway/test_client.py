@@ -31,6 +31,16 @@ async def main():
 
 asyncio.run(main())
 """
+BLOCKING_PROGRAM = """
+import asyncio, sys
+from quakemesh.gateway.client import subscribe
+
+async def main():
+    async for alert in subscribe(*sys.argv[1:3], state_file=sys.argv[3]):
+        sys.stdin.read()
+
+asyncio.run(main())
+"""
 
 
 def list_public_certificates(*deliveries):
@@ -242,6 +252,24 @@ async def test_program_that_fails_on_an_earlier_warnings_cancellation_fails_once
     assert await run_program() == "a-cancelled"
     gateway.publish(network.issue_alert("drill", drill=True))
     assert await run_program() == "drill-active"
+
+
+async def test_program_that_is_killed_in_a_blocking_handler_gets_the_cancellation(
+    network, gateway, connect_client, tmp_path
+):
+    gateway.publish(network.issue_alert(age_s=-TIMEOUT_S))
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-c", BLOCKING_PROGRAM, gateway.url, network.network_key, tmp_path / "state"),
+        stdin=asyncio.subprocess.PIPE,
+    )
+    try:
+        await wait_until((tmp_path / "state").exists)
+    finally:
+        process.kill()
+        await process.wait()
+    gateway.publish(cancellation := network.issue_alert(status="cancelled"))
+    client = await connect_client(gateway.url, state_file=tmp_path / "state")
+    assert await client.wait_for_alerts(1) == list_public_certificates(cancellation)
 
 
 async def test_first_alert_of_a_new_client_is_live(network, gateway, connect_client):

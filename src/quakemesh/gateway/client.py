@@ -160,7 +160,7 @@ async def subscribe(
                 alarm = planner.take_alarm_action(state, warning_id, get_uptime_s())
                 # First, so that a version on which the caller fails does not recur at each of its starts.
                 planner.record_report(action)
-                store.mark_changed()
+                store.start_write()
                 yield ReceivedAlert(record, received_time, warning_id, is_live, version.certificate, alarm)
 
 

@@ -2,10 +2,8 @@
 
 import asyncio
 import logging
-import queue
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -74,10 +72,20 @@ class WarningStore(Generic[_ContentT]):
         self._get_content = get_content
         self._write_delay_s = write_delay_s
         self._has_changed = asyncio.Event()
-        self._requests: queue.SimpleQueue[tuple[bytes, Future[bool]] | None] = queue.SimpleQueue()
+        self._data = b""
+        self._is_closing = False
+        self._is_write_due = threading.Event()
 
     def mark_changed(self) -> None:
         self._has_changed.set()
+
+    def start_write(self) -> None:
+        """Pass the content to the thread now, so that it is saved even if the event loop never runs again."""
+        if not self.is_loaded.is_set():
+            return self.mark_changed()
+        self._has_changed.clear()
+        self._data = msgspec.msgpack.encode(self._get_content())
+        self._is_write_due.set()
 
     async def wait_until_loaded(self) -> None:
         """Return after at most `LOAD_TIMEOUT_S`. The read then continues."""
@@ -86,27 +94,19 @@ class WarningStore(Generic[_ContentT]):
 
     async def run(self) -> None:
         """Once cancelled, write the last changes, for at most `_FINAL_WRITE_TIMEOUT_S`."""
-        (writer := threading.Thread(target=self._write_requests, daemon=True)).start()
+        (writer := threading.Thread(target=self._write_changes, daemon=True)).start()
         try:
             await self._load_file()
             while await self._has_changed.wait():
                 await asyncio.sleep(self._write_delay_s)
-                if not await asyncio.wrap_future(self._request_write()):
-                    await wait_for_event(self._has_changed, _WRITE_RETRY_DELAY_S)
-                    self._has_changed.set()
+                self.start_write()
         finally:
-            if self._has_changed.is_set() and self.is_loaded.is_set():
-                self._request_write()
-            self._requests.put(None)
+            if self._has_changed.is_set():
+                self.start_write()
+            self._is_closing = True
+            self._is_write_due.set()
             # It blocks, because a program that is ending can cancel this task a second time.
             writer.join(_FINAL_WRITE_TIMEOUT_S)
-
-    def _request_write(self) -> Future[bool]:
-        self._has_changed.clear()
-        write: Future[bool] = Future()
-        write.set_running_or_notify_cancel()
-        self._requests.put((msgspec.msgpack.encode(self._get_content()), write))
-        return write
 
     async def _load_file(self) -> None:
         try:
@@ -119,13 +119,16 @@ class WarningStore(Generic[_ContentT]):
             self._on_loaded(content)
         self.is_loaded.set()
 
-    def _write_requests(self) -> None:
-        for content, write in iter(self._requests.get, None):
-            try:
-                self.path.parent.mkdir(parents=True, exist_ok=True)
-                replace_file(self.path, content, mode=0o600)
-            except OSError as error:
-                _logger.warning("cannot write %s: %s", self.path, error)
-                write.set_result(False)
-            else:
-                write.set_result(True)
+    def _write_changes(self) -> None:
+        stored_data, is_closing = b"", False
+        while not is_closing:
+            self._is_write_due.wait(None if stored_data == self._data else _WRITE_RETRY_DELAY_S)
+            self._is_write_due.clear()
+            is_closing = self._is_closing
+            if (data := self._data) != stored_data:
+                try:
+                    self.path.parent.mkdir(parents=True, exist_ok=True)
+                    replace_file(self.path, data, mode=0o600)
+                    stored_data = data
+                except OSError as error:
+                    _logger.warning("cannot write %s: %s", self.path, error)
