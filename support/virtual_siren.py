@@ -93,6 +93,7 @@ class VirtualSiren(Committee):
                 self._signal_process(process.pid, signal.SIGKILL)
         self.now += STEP_S
         self.siren = siren.Siren(self._config, Path("unused"))
+        self.siren.receipts.get_network_time = lambda: self.now + self.wall_offset_s
         self.siren.is_catching_up = lambda: self.is_catching_up
         if content is not None:
             self.load_history(content)

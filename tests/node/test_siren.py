@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import subprocess
 import threading
@@ -9,6 +10,7 @@ import time
 
 import psutil
 import pytest
+from msgspec.structs import astuple, replace
 
 from quakemesh.errors import InputError
 from quakemesh.node.siren import Siren, SirenConfig
@@ -194,3 +196,19 @@ async def test_repeat_after_an_interrupted_cancel_command_has_one_player(tmp_pat
 def test_missing_program_is_refused_at_start_up(tmp_path):
     with pytest.raises(InputError, match="not an executable"):
         Siren(SirenConfig((str(tmp_path / "absent"),)), tmp_path)
+
+
+async def test_receipts_have_each_warnings_first_start_and_outlast_a_restart(tmp_path, send_version):
+    script = '[ "$QUAKEMESH_EVENT_ID" != failed ]'
+    async with open_siren(tmp_path, SirenConfig(("sh", "-c", script))) as siren:
+        for network_time, event_id in enumerate(("played", "failed", "played"), start=1):
+            siren.receipts.get_network_time = functools.partial(float, network_time)
+            send_version(siren, event_id, drill=True)
+            await wait_until(lambda: siren.is_idle)
+        await siren.run_test()
+        late = replace(Committee().issue_version("late", drill=True), deadline=0.0)
+        siren.handle_state(WarningState("late", (late,)))
+    async with open_siren(tmp_path) as siren:
+        await siren.store.is_loaded.wait()
+        receipts = list(map(astuple, siren.receipts.list_receipts()))
+    assert receipts == [("played", "sounded", 1000), ("failed", "silent", 2000), ("late", "missed", 0)]

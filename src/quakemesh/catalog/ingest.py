@@ -33,12 +33,14 @@ from quakemesh.catalog.node_store import (
 )
 from quakemesh.catalog.pick_copies import select_new_copies
 from quakemesh.catalog.pick_store import insert_measurements, insert_picks
+from quakemesh.catalog.receipt_store import insert_siren_receipts
 from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster, select_revocation_time
 from quakemesh.catalog.unverified_store import RECORD_KINDS, UnverifiedRecord
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import UnknownEpochError
+from quakemesh.protocol.delivery_receipts import SirenReceipt
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import Cursor, LivenessSnapshot, Receipt, Record, Upload
@@ -105,6 +107,7 @@ class _Transaction:
         self._measurements: list[tuple[int, Measurements]] = []
         self._sensing_gaps: list[SensingGap] = []
         self._warnings: list[ReceivedWarning] = []
+        self._siren_receipts: list[tuple[int, SirenReceipt]] = []
         self._revised_times: list[float] = []
         self._unverified_records: list[UnverifiedRecord] = []
 
@@ -131,6 +134,7 @@ class _Transaction:
         upsert_node_statuses(self._connection, [statuses[index] for index in uploads.keys() - stale_indexes])
         insert_sensing_gaps(self._connection, self._sensing_gaps)
         insert_received_warnings(self._connection, self._warnings)
+        insert_siren_receipts(self._connection, self._siren_receipts)
         self._revised_times += select_witnessed_times(
             self._connection, previous_statuses, self._sensing_gaps, self._now
         )
@@ -167,6 +171,9 @@ class _Transaction:
             self._sensing_gaps += gaps
             self._revised_times += list_revised_times(status, gaps)
             self._warnings += list_new_warnings(status, updated)
+            self._siren_receipts += [
+                (node_index, item) for item in updated.siren_receipts if item not in status.siren_receipts
+            ]
             self._measurements += [(node_index, item) for item in upload.measurements]
             status = updated
         elif self._charge_quota(node_index, upload):

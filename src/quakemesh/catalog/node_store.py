@@ -10,6 +10,7 @@ from msgspec.structs import astuple, replace
 
 from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.schema import catalog_outage, events, nodes, received_warnings, sensing_gaps
+from quakemesh.protocol.delivery_receipts import SirenReceipt
 from quakemesh.protocol.health import ACTIVITY_ENTRY_COUNT_MAX, ACTIVITY_INTERVAL_S, Activity, Health
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S, Cursor
 
@@ -40,6 +41,10 @@ class NodeStatus(msgspec.Struct, frozen=True):
     @property
     def activity(self) -> Activity | None:
         return None if self.health is None else self.health.activity
+
+    @property
+    def siren_receipts(self) -> tuple[SirenReceipt, ...]:
+        return () if self.health is None else self.health.siren_receipts
 
     @property
     def is_sensing(self) -> bool:

@@ -94,6 +94,25 @@ received_warnings = sa.Table(
     sqlite_with_rowid=False,
 )
 
+siren_receipts = sa.Table(
+    "siren_receipts",
+    metadata,
+    sa.Column("event_id", sa.Text, primary_key=True),
+    sa.Column("node_index", sa.BigInteger, primary_key=True),
+    sa.Column("outcome", sa.Text, primary_key=True),
+    sa.Column("time_ms", sa.BigInteger, nullable=False),
+    sqlite_with_rowid=False,
+)
+
+resident_receipts = sa.Table(
+    "resident_receipts",
+    metadata,
+    sa.Column("event_id", sa.Text, primary_key=True),
+    sa.Column("receipt_id", sa.Text, primary_key=True),
+    sa.Column("receipt", sa.LargeBinary, nullable=False),
+    sqlite_with_rowid=False,
+)
+
 # The past intervals in which a node may have been off, or its sensor faulty.
 sensing_gaps = sa.Table(
     "sensing_gaps",

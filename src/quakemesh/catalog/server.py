@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler
 
 from quakemesh.catalog.api import (
     dataselect,
+    delivery,
     events,
     exports,
     fdsn,
@@ -84,6 +85,7 @@ def build_app(catalog: Catalog, extra_routes: Sequence[web.RouteDef] = ()) -> we
             *extra_routes,
             *monitoring.routes,
             *events.routes,
+            *delivery.build_routes(catalog),
             *exports.routes,
             *picks.routes,
             *fdsn.routes,

@@ -53,6 +53,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
     coverage: Coverage | None = None
     drain_s: int | None = None
     """The gateway is about to stop. A page replaces its stream at a random time within this many seconds."""
+    receipt_weight: int = 1
+    """One in this many pages sends a receipt of its alarm."""
 
 
 class Area(NamedTuple):

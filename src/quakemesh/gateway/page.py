@@ -11,6 +11,7 @@ from yarl import URL
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.feed import FeedState
 from quakemesh.gateway.push.vapid import VapidSigner
+from quakemesh.gateway.receipts import RECEIPT_DELAY_S
 from quakemesh.gateway.shaking_maps import list_map_sources
 from quakemesh.gateway.texts import PAGE_DIRECTORY, load_locales
 
@@ -39,6 +40,7 @@ def add_page_routes(application: web.Application, config: GatewayConfig, state: 
         "has_maps": bool(list_map_sources(config)),
         "locales": load_locales(),
         "push_key": VapidSigner(config.push).public_key if config.push else None,
+        "receipt_delay_s": RECEIPT_DELAY_S if list_map_sources(config) else None,
     }
     files["settings.json"] = msgspec.json.encode(settings)
     backup_origins = " ".join(str(URL(url).origin()) for url in config.page.peer_urls)

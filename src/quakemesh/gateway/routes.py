@@ -19,8 +19,10 @@ from quakemesh.gateway.pacing import Pacer
 from quakemesh.gateway.page import add_page_routes
 from quakemesh.gateway.push.refusals import RefusalMonitor
 from quakemesh.gateway.push.routes import add_push_routes
+from quakemesh.gateway.receipts import add_receipt_routes
 from quakemesh.gateway.shaking_maps import add_shaking_routes
 from quakemesh.protocol.decoding import decode_untrusted
+from quakemesh.protocol.delivery_receipts import RECEIPTS_PATH
 from quakemesh.protocol.explanations import SignedExplanation, verify_explanation
 from quakemesh.protocol.orders import (
     ORDERS_PATH,
@@ -31,7 +33,7 @@ from quakemesh.protocol.orders import (
 )
 
 _REQUEST_BODY_BYTES_MAX = 4096
-_EXPLANATION_BYTES_MAX = 32 * 1024  # An explanation in 16 languages, at 4 bytes a character.
+_LONG_BODY_BYTES_MAX = 32 * 1024  # An explanation in 16 languages, or a chained gateway's receipts.
 _CHUNK_BYTES = 64 * 1024
 _RECENT_ORDER_COUNT = 64
 _MSGPACK_TYPE = "application/vnd.msgpack"
@@ -46,7 +48,7 @@ def build_application(
 ) -> web.Application:
     handlers = _Handlers(state, count_streams, pacer, submit_order, is_mesh_member=config.mesh is not None)
     application = web.Application(
-        middlewares=[_close_after_response, _allow_long_explanation], client_max_size=_REQUEST_BODY_BYTES_MAX
+        middlewares=[_close_after_response, _allow_long_body], client_max_size=_REQUEST_BODY_BYTES_MAX
     )
     application.add_routes(
         [
@@ -60,6 +62,7 @@ def build_application(
     )
     add_cap_routes(application, state)
     add_shaking_routes(application, config, state.warnings)
+    add_receipt_routes(application, config, state)
     add_page_routes(application, config, state)
     if config.push is not None:
         add_push_routes(application, config.push, RefusalMonitor(config.push, state, submit_order))
@@ -78,9 +81,9 @@ async def _close_after_response(request: web.Request, handler: Handler) -> web.S
 
 
 @web.middleware
-async def _allow_long_explanation(request: web.Request, handler: Handler) -> web.StreamResponse:
-    if request.path == api.EXPLANATION_PATH:
-        request = request.clone(client_max_size=_EXPLANATION_BYTES_MAX)
+async def _allow_long_body(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.path in (api.EXPLANATION_PATH, RECEIPTS_PATH):
+        request = request.clone(client_max_size=_LONG_BODY_BYTES_MAX)
     return await handler(request)
 
 

@@ -29,6 +29,7 @@ from quakemesh.gateway.pacing import Pacer
 from quakemesh.gateway.routes import build_application
 from quakemesh.gateway.tls import load_tls_context
 from quakemesh.http.server import open_server
+from quakemesh.protocol.delivery_receipts import compute_receipt_weight
 from quakemesh.protocol.silent_test import SilentTestProof
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 from quakemesh.uptime import get_uptime_s
@@ -208,6 +209,5 @@ class Worker:
         )
 
     def _encode_heartbeat(self) -> bytes:
-        return encode_heartbeat(
-            msgspec.structs.replace(self._get_status(), time=round(self._state.get_time(), 3))
-        )
+        now, weight = round(self._state.get_time(), 3), compute_receipt_weight(self.stream_count)
+        return encode_heartbeat(msgspec.structs.replace(self._get_status(), time=now, receipt_weight=weight))

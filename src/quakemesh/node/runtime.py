@@ -74,6 +74,7 @@ class NodeRuntime:
         if siren is not None:
             self.siren, siren.is_catching_up = siren, lambda: not endpoint.node.has_synchronized_events
             siren.set_station(member.station)
+            siren.receipts.get_network_time = self.sensing.get_network_time
             siren.on_start = self.sensing.handle_siren_start
             endpoint.node.set_alarm_intensity(siren.alarm_intensity)
             endpoint.execute_effects(
@@ -103,6 +104,8 @@ class NodeRuntime:
             activity=self.activity_log.activity,
             protocol_version=PROTOCOL_VERSION,
             is_late=self.sensing.is_late,
+            siren_intensity=None if self.siren is None else self.siren.alarm_intensity,
+            siren_receipts=() if self.siren is None else self.siren.receipts.list_receipts(),
         )
 
     def handle_receipt(self, receipt: Receipt) -> None:

@@ -18,6 +18,7 @@ from quakemesh.node.process_info import read_process_identity
 from quakemesh.node.siren_driver import DesiredState, Request, Run, SirenDriver
 from quakemesh.node.siren_driver import SirenConfig as SirenConfig
 from quakemesh.node.siren_history import FILE_NAME, RECEIVER_NAME, SirenHistory, decode_history
+from quakemesh.node.siren_receipts import SirenReceipts
 from quakemesh.protocol.alerts import Alert
 from quakemesh.seismology.ground_motion import predict_shaking
 from quakemesh.seismology.types import Station
@@ -64,6 +65,7 @@ class Siren:
             self._restore_history,
             self._build_history,
         )
+        self.receipts = SirenReceipts(self.store.mark_changed)
         self._config = config
         self._driver = SirenDriver(config, lambda is_drill: self.on_start(is_drill))
         self._boot_time = get_uptime_s()
@@ -123,7 +125,7 @@ class Siren:
     def _reconcile_warning(self, state: WarningState) -> None:
         if (position := self._position) is None:
             return
-        now = get_uptime_s()
+        now, previous_alarm = get_uptime_s(), self._latest_alarm
         # A merge renames a warning.
         known = [self._alarms.pop(event_id) for event_id in state.event_ids if event_id in self._alarms]
         start_time = max((alarm.start_time for alarm in known), default=-math.inf)
@@ -146,7 +148,11 @@ class Siren:
             if start_time < self._boot_time and self._began_before_boot(version):
                 start_time = min(self._boot_time, _convert_to_uptime(version, version.alert.issued_time))
             self._alarms[state.warning_id] = _Alarm(version.alert, start_time)
+            if self._applied.get_state(state.event_ids).alarm is None:
+                self.receipts.record_miss(state.warning_id)
         self._drive_siren()
+        if self._latest_alarm is not None and self._latest_alarm is not previous_alarm:
+            self.receipts.record_start(self._latest_alarm, self._driver.last_alarm)
 
     def _drive_siren(self) -> None:
         driver, failure = self._driver, self._driver.failure
@@ -166,6 +172,7 @@ class Siren:
         for warning_id in [key for key, item in self._unconfirmed_runs.items() if item.has_taken_effect]:
             del self._unconfirmed_runs[warning_id]
             self.store.mark_changed()
+        self.receipts.check_commands()
         if driver.failure != failure:
             self.store.mark_changed()
         (self._has_work.clear if self.is_idle else self._has_work.set)()
@@ -213,6 +220,7 @@ class Siren:
             states=[state.clear_deadlines() for state in states[-_STORED_WARNING_COUNT:]],
             applied={RECEIVER_NAME: list(self._applied)},
             failure=self.failure,
+            receipts=self.receipts.list_receipts(),
             starting_processes={
                 warning_id: (run.process.pid, read_process_identity(run.process.pid))
                 for warning_id, run in self._unconfirmed_runs.items()
@@ -222,6 +230,7 @@ class Siren:
     def _restore_history(self, history: SirenHistory) -> None:
         if self._driver.last_alarm is None:
             self._driver.failure = history.failure
+        self.receipts.restore_receipts(history.receipts)
         interrupted_ids = {
             warning_id
             for warning_id, (process_id, identity) in history.starting_processes.items()

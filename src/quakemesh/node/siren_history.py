@@ -3,6 +3,7 @@
 import msgspec
 
 from quakemesh.member.warning_store import StoredDelivery, StoredWarnings
+from quakemesh.protocol.delivery_receipts import SirenReceipt
 from quakemesh.seismology.alarm_area import INTENSITY_MAX
 from quakemesh.warning.policy import AppliedAlarm, AppliedState
 
@@ -12,6 +13,7 @@ RECEIVER_NAME = "siren"
 
 class SirenHistory(StoredWarnings, kw_only=True, omit_defaults=True):
     failure: str | None = None
+    receipts: tuple[SirenReceipt, ...] = ()
     starting_processes: dict[str, tuple[int, str | None]] = msgspec.field(default_factory=dict)
     """By warning ID, the process ID and identity of each command that may not have taken effect."""
     deliveries: list[StoredDelivery] = msgspec.field(default_factory=list)

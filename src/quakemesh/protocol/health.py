@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from quakemesh.protocol.alerts import EventId
+from quakemesh.protocol.delivery_receipts import SirenReceipt
 from quakemesh.protocol.picks import NodeIndex, SafeInteger, TimeMs
 
 UPSTREAM_PEER_COUNT_MAX = 16
@@ -72,6 +73,11 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
     """Members of different versions exchange no picks or alerts."""
     is_late: bool = False
     """Its samples arrive after the detector has stopped waiting for its pick."""
+    siren_intensity: Annotated[float, msgspec.Meta(ge=1, le=10)] | None = None
+    """The siren's `alarm_intensity`."""
+    siren_receipts: Annotated[
+        tuple[SirenReceipt, ...], msgspec.Meta(max_length=ACTIVITY_ENTRY_COUNT_MAX)
+    ] = ()
 
     @property
     def is_sensing(self) -> bool:
@@ -83,4 +89,5 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
     def summarize_state(self) -> object:
         """Return the fields whose change is reported before the next regular report."""
         faults = (set(self.sensor_faults), self.siren_failure, self.is_cloned, self.is_disk_ok)
-        return self.sensor_state, self.upstream_peers, self.is_committee_reachable, faults, self.activity
+        records = (self.activity, self.siren_receipts)
+        return self.sensor_state, self.upstream_peers, self.is_committee_reachable, faults, records

@@ -1,6 +1,7 @@
 """The console in Chromium, against a real catalog."""
 
 import asyncio
+import json
 import time
 import zipfile
 
@@ -432,3 +433,22 @@ async def test_gateway_fails_readiness_before_its_next_silent_test(
         await expect(page.get_by_text("node-11: ")).to_be_visible()
         assert expected_text in await page.get_by_text("node-11: ").inner_text()
         await expect(page.get_by_text("node-11: ")).to_have_class("is-failed")
+
+
+async def test_event_page_shows_the_delivery_as_unknown_until_receipts_arrive(page, sqlite_network):
+    await upload_current_event(sqlite_network, "a")
+    await page.goto(f"{sqlite_network.url}/#event=a")
+    await expect(page.locator("#delivery")).to_contain_text("Unknown: no receipt has arrived")
+    receipt = {
+        "receipt_id": 16 * "0",
+        "event_id": "a",
+        "channel": "page",
+        "outcome": "sounded",
+        "weight": 120,
+    }
+    receipt |= {"time_ms": round(1000 * time.time()), "area": [37.9, -122.1]}
+    assert (await sqlite_network.send_request("/v1/receipts", json.dumps([receipt])))[0] == 200
+    cells = page.get_by_role("row", name="Sounded").get_by_role("cell")
+    await expect(cells).to_have_text(["unknown", "≈ 120", "unknown"])
+    await page.get_by_role("button", name="Pages, measured").click()
+    await expect(page.locator("#legend")).to_contain_text("UnknownNone sounded")

@@ -50,14 +50,16 @@ class Notification:
         } | ({} if self.topic is None else {"Topic": self.topic})
 
 
-def build_alert_notification(action: Action, area: tuple[float, float], deadline: float) -> Notification:
-    alert = action.version.alert
+def build_alert_notification(
+    action: Action, area: tuple[float, float], deadline: float, receipt_weight: int = 1
+) -> Notification:
+    alert, fields = action.version.alert, {"sender_id": _SENDER_ID, "receipt_weight": receipt_weight}
     wordings = {language: describe_alert(alert, language, area) for language in load_locales()}
     return Notification(
         Rank.CANCELLATION if action.kind == "cancel" else Rank.DRILL if alert.drill else Rank.ALARM,
         predict_shaking(alert.solution, *area).s_arrival_time,
         deadline,
-        _encode_payloads(build_phone_record(alert, action.state) | {"sender_id": _SENDER_ID}, wordings),
+        _encode_payloads(build_phone_record(alert, action.state) | fields, wordings),
         action.warning_id.ljust(16, "_"),
     )
 

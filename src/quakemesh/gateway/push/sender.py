@@ -27,6 +27,7 @@ from quakemesh.gateway.push.service import PushService
 from quakemesh.gateway.push.shard import Groups, Shard
 from quakemesh.gateway.push.subscriptions import Tier
 from quakemesh.gateway.push.vapid import VapidSigner
+from quakemesh.protocol.delivery_receipts import compute_receipt_weight
 from quakemesh.seismology.alarm_area import compute_area_intensity, merge_areas
 from quakemesh.seismology.geometry import KM_PER_DEGREE
 from quakemesh.uptime import get_uptime_s
@@ -162,9 +163,9 @@ class PushSender:
             notification = build_explanation_notification(message.notice, deadline)
         else:
             issued_time = applied.alarm.issued_time if applied.alarm else 0.0
-            notification = build_alert_notification(
-                action, area, get_uptime_s() + message.compute_lifetime_s(now)
-            )
+            deadline = get_uptime_s() + message.compute_lifetime_s(now)
+            weight = compute_receipt_weight(self._shard.recipient_count)
+            notification = build_alert_notification(action, area, deadline, weight)
         if action.kind == "cancel":
             for event_id in action.state.event_ids:
                 if (alarm := self._notifications.get(("sound", event_id), {}).get(area)) is not None:

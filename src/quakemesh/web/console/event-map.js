@@ -1,5 +1,6 @@
-// An event's map, in one of four modes: the warning time of residents or of sirens, predicted intensity or observed acceleration.
+// An event's map, in one of its modes: the possible or the measured warning time, predicted intensity or observed acceleration.
 
+import { CHANNEL_LABELS, describeDelivery } from "./delivery.js";
 import { createElement, createLegendItems, renderChildren } from "./dom.js";
 import { AreaLayer, createEpicenterMarker } from "./map.js";
 import { PointLayer } from "./point-layer.js";
@@ -31,6 +32,18 @@ const SIREN_MODE = createWarningMode(
   "From when a node in or near the area had the first version that sounds there, at intensity IV, to the predicted S wave. " +
     "Nodes report that within a minute. It applies only where a node has a siren.",
 );
+const DELIVERY_CLASSES = [
+  { ...WARNING_CLASSES[0], label: "Unknown" },
+  { ...WARNING_CLASSES[1], label: "None sounded" },
+  ...WARNING_CLASSES.slice(2),
+];
+const DELIVERY_MODES = Object.entries(CHANNEL_LABELS).map(([channel, label]) => ({
+  label: `${label}, measured`,
+  channel,
+  note: "The median time from the alarms in the receipts to the predicted S wave at the area's center.",
+  getAreaValue: ({ channels: { [channel]: report } }) => (report?.receipt_count ? (report.warning_s?.p50 ?? NOT_REPORTED) : -Infinity),
+  classes: DELIVERY_CLASSES,
+}));
 const INTENSITY_MODE = {
   label: "Predicted intensity",
   note: "The Modified Mercalli intensity that the magnitude and distance predict on soil.",
@@ -69,6 +82,7 @@ export class EventMap {
   #epicenterLayer = L.layerGroup();
   #mode = RESIDENT_MODE;
   #warnings;
+  #delivery;
   #arrivals;
   #peaks;
   #movedNodes;
@@ -79,8 +93,9 @@ export class EventMap {
   }
 
   /** `arrivals` is null for the public and for a drill. `peaks` are accelerations by node index. */
-  setEvent(event, warnings, arrivals, peaks, movedNodes) {
+  setEvent(event, warnings, delivery, arrivals, peaks, movedNodes) {
     this.#warnings = warnings;
+    this.#delivery = delivery;
     this.#arrivals = arrivals;
     this.#peaks = peaks;
     this.#movedNodes = movedNodes;
@@ -91,7 +106,9 @@ export class EventMap {
   #showMode(mode) {
     this.#mode = mode;
     const isObserved = mode === OBSERVED_MODE;
-    const buttons = [RESIDENT_MODE, SIREN_MODE, INTENSITY_MODE, ...(this.#arrivals ? [OBSERVED_MODE] : [])].map((option) =>
+    const measuredModes = DELIVERY_MODES.filter(({ channel }) => this.#delivery.channels[channel]);
+    const modes = [RESIDENT_MODE, SIREN_MODE, ...measuredModes, INTENSITY_MODE, ...(this.#arrivals ? [OBSERVED_MODE] : [])];
+    const buttons = modes.map((option) =>
       createElement(
         "button",
         { ariaPressed: String(option === mode), onclick: () => this.#showMode(option) },
@@ -113,11 +130,13 @@ export class EventMap {
       createElement("strong", {}, mode.label),
       ...createLegendItems(mode.classes, isObserved ? "dot" : "square"),
     );
-    this.#areaLayer.setGrid(this.#warnings, (area) => ({
+    this.#areaLayer.setGrid(mode.channel ? this.#delivery : this.#warnings, (area) => ({
       ...(isObserved
         ? BACKGROUND_AREA_STYLE
         : { color: findClass(mode.classes, mode.getAreaValue(area)).color, opacity: AREA_OPACITY }),
-      label: describeArea(area, mode.field ? mode : RESIDENT_MODE, isHypothetical),
+      label: mode.channel
+        ? describeDelivery(area.channels[mode.channel])
+        : describeArea(area, mode.field ? mode : RESIDENT_MODE, isHypothetical),
     }));
     this.#pointLayer.setGroups(isObserved ? this.#groupNodesByAmplitude() : [], this.#network.nodeSpacing);
   }

@@ -2,6 +2,7 @@
 
 import { downloadFile, fetchJson, pollTask } from "./api.js";
 import { drawArrivalChart, ROLE_STYLES } from "./arrival-chart.js";
+import { renderDelivery } from "./delivery.js";
 import {
   createDescriptionList,
   createElement,
@@ -47,8 +48,9 @@ export function showEventView(view, eventId) {
     const content = JSON.stringify(event);
     const now = network.getTime();
     if (content === renderedContent && now < refreshTime) return;
-    const [warnings, { arrivals, peaks, moved_nodes: movedNodes = {} }] = await Promise.all([
+    const [warnings, delivery, { arrivals, peaks, moved_nodes: movedNodes = {} }] = await Promise.all([
       network.fetchGrid(`console/${path}/warnings`, signal),
+      fetchJson(`v1/${path}/delivery`, { signal }),
       network.isOperator && !event.drill
         ? fetchJson(`console/${path}/arrivals`, { signal })
         : { arrivals: null },
@@ -61,7 +63,8 @@ export function showEventView(view, eventId) {
     network.projectMovedNodes(movedNodes);
     renderSummary(event, network.getNodes(evidence.map((arrival) => arrival.node_index), movedNodes));
     renderVersions(event);
-    eventMap.setEvent(event, warnings, arrivals, peaks, movedNodes);
+    renderDelivery(delivery);
+    eventMap.setEvent(event, warnings, delivery, arrivals, peaks, movedNodes);
     redrawChart = () => renderArrivals(event, arrivals, network.velocitiesKmS);
     redrawChart();
   }

@@ -2,6 +2,7 @@ import { recordAlert, recordDismissals, recordExplanation } from "./alarms.js";
 import { getLastStepTime, getLocalTime } from "./clock.js";
 import { parsePosition } from "./coordinates.js";
 import { GatewayChoice, rankGateways } from "./gateways.js";
+import { PageReceipts } from "./page-receipts.js";
 import { subscribeToPush, unsubscribeFromPush } from "./push.js";
 import { selectAlarm, selectCards, selectDismissedAlarms, selectStatus } from "./selectors.js";
 import { audioContext, enableSound, startSiren, stopSiren } from "./siren.js";
@@ -9,7 +10,7 @@ import { loadValue, saveValue } from "./storage.js";
 import { GatewayStream } from "./stream.js";
 import { announceDismissals, announceSiren, isSirenElsewhere, listenToTabs, raiseClaim, repeatClaim } from "./tabs.js";
 import * as view from "./view.js";
-import { restoreWarning } from "./warnings.js";
+import { findWarning, restoreWarning } from "./warnings.js";
 
 const TEST_SOUND_S = 1.5;
 const SIREN_END_TOLERANCE_S = 1;
@@ -48,6 +49,7 @@ const handlers = {
   onExplanation: handleExplanation,
   onStatus: renderPage,
 };
+const receipts = new PageReceipts(settings);
 const choice = new GatewayChoice(rankGateways(settings, new URL(".", location).href));
 const streams = choice.current.map((_, index) => new GatewayStream(choice, index, handlers));
 
@@ -118,6 +120,9 @@ function handleAlert(alert, delivery) {
   scheduleCommit();
   // A reload must not sound it again.
   if (isAlarm) saveValue("warnings", state.warnings);
+  const warning = findWarning(state.warnings, [alert.event_id]);
+  const weight = Math.max(...streams.map(({ heartbeat }) => heartbeat?.receipt_weight ?? 0));
+  receipts.recordAlert(warning, { isAlarm, canSound: audioContext.state === "running", position: state.position, weight });
 }
 
 /** An explanation can precede its warning. */
@@ -197,6 +202,7 @@ function refreshPush(retryDelayMs) {
 
 function setPosition({ latitude, longitude }) {
   state.position = { latitude, longitude };
+  receipts.restartWatch();
   state.locationError = null;
   if (state.push === "needs_location") state.push = "off";
   saveValue("position", state.position);
@@ -210,6 +216,7 @@ function setPosition({ latitude, longitude }) {
 function handleStorageChange({ key }) {
   if (key === "position") {
     state.position = loadValue(key);
+    receipts.restartWatch();
     connectStreams();
   } else if (key === "push") {
     Object.assign(state, { push: loadValue(key), isPushRequested: null });

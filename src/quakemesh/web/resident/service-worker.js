@@ -3,6 +3,7 @@
 import { getLatestAlert, INTENSITY_MIN } from "./policy.js";
 import { CLOCK_OFFSET_KEY, hasExpired } from "./push-deadline.js";
 import { loadPreferences, renewSubscription } from "./push.js";
+import { ReceiptQueue } from "./receipts.js";
 import { CACHE_NAME, loadRecord, saveRecord } from "./records.js";
 import { getAreaCircle } from "./shaking.js";
 import { executeAction, mergeAlert, restoreWarning } from "./warnings.js";
@@ -15,8 +16,16 @@ const HISTORY_KEY = "push-warnings";
 const RELEASE_0_2_HISTORY_KEY = "push-history";
 const NOTICES_KEY = "push-notices";
 const NOTICE_COUNT_MAX = 100;
+const RECEIPTS_KEY = "push-receipts";
 const RENEWAL_SYNC_TAG = "renew-subscription";
 const RENEWAL_RETRY_DELAYS_S = [1, 2, 4, 8, 15, 30, 30, 30, 30];
+
+const loadReceipts = async () => (await loadRecord(RECEIPTS_KEY)) ?? [];
+const receipts = new ReceiptQueue("push", {
+  loadEntries: loadReceipts,
+  updateEntries: (change) => navigator.locks.request(RECEIPTS_KEY, async () => saveRecord(RECEIPTS_KEY, change(await loadReceipts()))),
+  loadSettings: () => loadRecord("settings.json"),
+});
 
 let cacheUpdate = null;
 
@@ -47,6 +56,7 @@ async function fetchWithFallback(event) {
       .catch(console.warn)
       .finally(() => (cacheUpdate = null));
     event.waitUntil(cacheUpdate);
+    event.waitUntil(receipts.sendPending());
     await Promise.race([cacheUpdate, new Promise((resolve) => setTimeout(resolve, NETWORK_TIMEOUT_MS))]);
   }
   return (await caches.match(event.request, { ignoreSearch: true })) ?? fetch(event.request);
@@ -73,7 +83,8 @@ async function showMessage(message, isMessageExpired) {
     warning.alerts = warning.alerts.filter((alert) => !isEnded(alert));
   }
   // The gateway has applied its threshold to the same circle.
-  const position = { ...getAreaCircle((await loadPreferences())?.area), alarmIntensity: INTENSITY_MIN };
+  const area = (await loadPreferences())?.area ?? null;
+  const position = { ...getAreaCircle(area), alarmIntensity: INTENSITY_MIN };
   const action = executeAction(warnings, warning, position, 0);
   const isAlarm = action?.kind === "sound" && !action.original;
   const current = isAlarm ? action.alert : getLatestAlert(warning);
@@ -90,6 +101,13 @@ async function showMessage(message, isMessageExpired) {
     if (notification.tag !== warning.tag && warning.eventIds.includes(notification.tag)) notification.close();
   }
   await saveRecord(HISTORY_KEY, warnings);
+  if (message.receipt_weight && (isAlarm || (isExpired && !warning.alarm))) {
+    const outcome = isAlarm ? "sounded" : "missed";
+    // A push event must not wait for the receipt, since a browser can hold the next message until that event has ended.
+    if (await receipts.recordOutcome(warning.eventIds, outcome, area, message.receipt_weight)) {
+      self.registration.sync?.register(RECEIPTS_KEY).catch(console.warn);
+    }
+  }
 }
 
 /** A gateway that has missed a correction can send the earlier text after it. */
@@ -143,9 +161,14 @@ self.addEventListener("push", (event) => event.waitUntil(handlePush(event.data.j
 
 self.addEventListener("pushsubscriptionchange", (event) => event.waitUntil(retryRenewal()));
 
-self.addEventListener("sync", (event) => event.waitUntil(renewSubscription(self.registration)));
+self.addEventListener("sync", (event) =>
+  event.waitUntil(event.tag === RECEIPTS_KEY ? receipts.sendPending() : renewSubscription(self.registration)),
+);
+
+self.addEventListener("notificationclose", (event) => event.waitUntil(receipts.sendPending()));
 
 self.addEventListener("notificationclick", (event) => {
   event.notification.close();
   event.waitUntil(showPage());
+  event.waitUntil(receipts.sendPending());
 });
