@@ -70,7 +70,25 @@ The client's first store lost its last write whenever the program failed, becaus
 | Clocks and deadlines | 556 | 679 | 718 |
 | Total | 5,925 | 6,357 | 6,506 |
 
-The six files of the former states and stores are deleted, and a search for unreferenced names found one method.
+The six files of the former states and stores are deleted. An audit of the last column found nothing more that is replaced or unused: every name has a caller outside
+the tests, and the receivers' and clocks' tests run all but 53 of the 3,482 Python statements. Those are rare branches, error paths, the siren's test and migrations. No line serves an old
+program. About 95 lines read the files and browser storage of earlier releases, and must stay. Summing each commit's net change shows where the 581 lines came from:
+
+| Commits | Lines |
+|---|--:|
+| The redesign in Python: the `warning` package (+595), ages (+79), and the receivers that now use it (-735) | -61 |
+| Its JavaScript port, with `restoreWarning` | +148 |
+| Features: the push senders' own files and the outputs' health (+140), failure domains, draining and deferred writes (+114), the page's tabs, corrections and status (+57), the client's `alarm` field (+31), the time of a gateway's first alert (+10) | +352 |
+| Repairs, such as stored CAP messages (+37), ending shadow mode by a later roster (+34), and a failing disk (+28) | +142 |
+
+So the redesign alone added 87 lines, and misses the aim even without the features. The page's port is a second copy of the policy, which the design requires.
+Delivery receipts have since added about 50 lines to these files.
+
+## A handler that blocks
+
+The client marked its file as changed before each `yield`, and a task started the write. A handler that plays a siren with `subprocess.run` never lets that task run, so a
+program that was killed meanwhile got no cancellation after its restart. The content now goes to the writer thread before the `yield`. A kill within that one write still loses
+it. Waiting for the disk would close that window, but delay every alarm by a sync, and any live version can be the one that alarms. `--resume` covers that case.
 
 ## The service worker still asks for the time
 
