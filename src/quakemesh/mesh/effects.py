@@ -1,7 +1,6 @@
 """What the state machines ask their runtime to do. No effect has to be durable before another is executed."""
 
 import math
-import time
 
 from msgspec import Struct, field
 
@@ -39,11 +38,6 @@ class Delivery(Struct, frozen=True):
     def event_ids(self) -> set[str]:
         """The IDs under which another receiver, or an earlier boot, may know the same warning."""
         return self.certificate.alert.related_event_ids | {self.warning_id}
-
-    @property
-    def is_expired(self) -> bool:
-        """For the runtime only, because it reads the clock."""
-        return time.monotonic() > self.deadline
 
 
 class Effects(Struct):

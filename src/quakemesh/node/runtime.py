@@ -166,7 +166,7 @@ class NodeRuntime:
         log_delay_s = self.save_schedule.get_hold_s() if is_update else 0.0
         self.save_schedule.handle_warning(delivery.warning_id)
         self.waveforms.handle_delivery(delivery, node.roster.get_member(node.node_index).station)
-        if alert.status == "active" and not delivery.is_expired:
+        if alert.status == "active" and self.endpoint.read_clock().monotonic <= delivery.deadline:
             self.activity_log.add_warning(delivery.warning_id, self.sensing.get_network_time())
         self.alert_log.add_info(
             "received an alert",
