@@ -20,13 +20,31 @@
 - **Test:** `tests/node/test_sensing.py`, `test_late_sensors_are_no_witnesses_after_their_own_picks` and
   `test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready`.
 
-## Late witnesses against late picks (open)
+## Late witnesses against late picks
 
 `benchmarks.detection.late_stations` delays every station by 1.5 to 8 s, and has 30 to 90% of them pick noise in the 22 s before a source. On 60 seeds:
 
 | The silence of a late station that has just picked counts | Quakes late or missed, of 60 | Median latency | Noise cases that alert, of 600 |
 |---|--:|--:|--:|
-| **Against mostly late picks (kept)** | 16 | 0.78 s | 184 |
+| Against mostly late picks | 16 | 0.78 s | 184 |
 | Only in the coda of a known quake | 15 | 0.38 s | 344 |
 
-Both error rates are high, since a late station without a pick is no witness at all. The untried repair is a horizon for each site: its silence counts once its own delay has passed.
+Both error rates were high. A late station without a pick was no witness at all, so the first four noise picks were "every live site". One with a pick was a
+witness at once, although its next pick could be 8 s away.
+
+Against mostly late picks, a late site now counts as live once its delay has passed, whether or not it has picked. The delay is that of its last pick. Until it has one, the sites get delays
+spread evenly over 1.2 to 8 s, so that the share of witnesses grows as the share of received picks would. To the model that is a fragment, which it knows. The age of such a wave counts
+from the receipt of its picks, since their updates are as late. On 20 seeds from 100, with two sources each:
+
+| Variant | Noise cases that alert, of 40 | Quakes late or missed, of 20 | Median latency |
+|---|--:|--:|--:|
+| Before | 9 | 2 | 0.27 s |
+| Every late site is live, and silent until its own horizon | 0 | 6 | 0.85 s |
+| The same, with 8 s for every unknown delay | 2 | 6 | 0.83 s |
+| Live once its delay has passed, with 8 s for every unknown delay | 10 | 1 | 0.07 s |
+| Live once its delay has passed, with spread delays | 3 | 0 | 0.09 s |
+| **And the age counts from the receipt (kept)** | 2 | 0 | 0.10 s |
+| And a horizon for each site | 2 | 0 | 0.10 s |
+
+On 30 other seeds, the age alone took the false alerts from 6 to 2 of 60, and the median latency from 0.07 to 0.21 s. A horizon for each site, the obvious design, made quakes late: the
+features count a site that cannot have reported yet among those that did not pick. The test is `tests/seismology/test_late_stations.py`.

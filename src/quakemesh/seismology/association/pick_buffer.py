@@ -210,6 +210,8 @@ class PickBuffer:
             self._floats[_ONSET_PEAK, row] = _get_onset_peak(pick.first)
             self._integers[:, row] = pick.site, UNCLAIMED, pick.phase_hint
         self._admitted_count = stop
+        if start < stop:
+            self._site_map.record_delays(self.sites[start:], self.delays_s[start:])
         return range(start, stop)
 
     def pop_extended_times(self) -> set[float]:

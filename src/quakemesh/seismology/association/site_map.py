@@ -23,6 +23,9 @@ _DISTANCE_COUNT_MAX = 16_384  # In memory at once.
 _REGION_BLOCK_COUNT = 7
 _PARTIAL_VIEW_SHARE = 0.7
 _OUTLIER_SHARE = 0.01
+# A node is late from the first of these delays, and faulty from the second.
+_LATE_DELAY_RANGE_S = (1.2, 8.0)
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 def _clip_outliers(positions: FloatArray) -> FloatArray:
@@ -93,6 +96,10 @@ class SiteMap:
         self._late_nodes: set[int] = set()
         self._is_node_late = np.zeros(len(node_indexes), dtype=np.bool_)
         self._has_late_node: BoolArray = np.zeros(self.site_count, dtype=np.bool_)
+        # Until a late site has picked, it has an assumed delay. Each area gets the whole range of those.
+        shares = _GOLDEN_RATIO * np.arange(self.site_count) % 1
+        self._delays_s: FloatArray = np.interp(shares, (0, 1), _LATE_DELAY_RANGE_S)
+        self.has_late_wave = False
         self.node_counts = np.bincount(self._node_sites)
         self.is_live: BoolArray = np.ones(self.site_count, dtype=np.bool_)
         self.live_site_count = self.site_count
@@ -151,19 +158,29 @@ class SiteMap:
         """Return the number of sites that would pick a quake, in time or late."""
         return int(np.count_nonzero(self.is_live | self._has_late_node))
 
+    def record_delays(self, sites: IndexArray, delays_s: FloatArray) -> None:
+        """Remember how long after their arrival the latest picks of `sites` were received."""
+        self._delays_s[sites] = delays_s
+
     @contextmanager
-    def exclude_late_sites(self, picked_sites: IndexArray) -> Iterator[None]:
-        """Count the late sites outside `picked_sites` as not live, unless most of those are late too."""
+    def select_witnesses(self, picked_sites: IndexArray, elapsed_s: float) -> Iterator[None]:
+        """Decide which late sites count as live against a wave that `picked_sites` picked `elapsed_s` ago.
+
+        If most of those are late too, `has_late_wave` is set, and the sites count whose delay has passed.
+        """
         previous = self.is_live, self.live_site_count
         if self._late_nodes:
             is_live = self._mark_unmuted_sites(self._is_node_live & ~self._is_node_late)
-            if 2 * np.count_nonzero(is_live[picked_sites]) >= len(picked_sites):
-                is_live[picked_sites] = self.is_live[picked_sites]
-                self.is_live, self.live_site_count = is_live, int(np.count_nonzero(is_live))
+            self.has_late_wave = 2 * int(np.count_nonzero(is_live[picked_sites])) < len(picked_sites)
+            if self.has_late_wave:
+                is_live |= self._has_late_node & (self._delays_s < elapsed_s)
+            is_live[picked_sites] = self.is_live[picked_sites]
+            self.is_live, self.live_site_count = is_live, int(np.count_nonzero(is_live))
         try:
             yield
         finally:
             self.is_live, self.live_site_count = previous
+            self.has_late_wave = False
 
     def set_muted(self, node_index: int, is_muted: bool) -> None:
         """A muted node counts as not live, whatever `set_live` says."""

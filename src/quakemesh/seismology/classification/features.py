@@ -23,6 +23,7 @@ from quakemesh.seismology.types import BoolArray, PhaseHint, StationTable
 
 _AGE_S_MAX = 3.0
 _BACKLOG_DELAY_S_MIN = 2.0
+_TYPICAL_DELAY_S = 0.15
 _FOOTPRINT_AGE_S_MAX = 0.6
 _RECOVERY_S = 8.0
 _MASKING_S = 0.6
@@ -56,6 +57,10 @@ class CandidateContext:
     @cached_property
     def age_s(self) -> float:
         """The time since enough nodes at enough sites have picked, from which an alert is due."""
+        if self.sites.has_late_wave:
+            # The updates of late picks are as late, so their records have the length of this age.
+            received_times = np.sort(self.candidate.times + self.picks.delays_s[self.candidate.rows])
+            return self.now - received_times[:QUORUM_NODE_COUNT].item(-1) + _TYPICAL_DELAY_S
         observations = self.picks.get_all_observations(self.candidate.rows[:QUORUM_NODE_COUNT])
         node_time = sorted(item.arrival_time for item in observations)[:QUORUM_NODE_COUNT][-1]
         return self.now - max(node_time, self.candidate.times.item(QUORUM_SITE_COUNT - 1))
