@@ -10,7 +10,16 @@ from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 LABEL_NAMES = ("age_s", "live_site_count", "latency_s", "is_due", "true_count", "true_share", "sample_weight")
 FAMILY_CLASSES = {
     **dict.fromkeys(
-        ("burst", "2-bursts", "3-bursts", "many-bursts", "simulated-burst", "summed-coda", "train"),
+        (
+            "burst",
+            "2-bursts",
+            "3-bursts",
+            "many-bursts",
+            "simulated-burst",
+            "hard-burst",
+            "summed-coda",
+            "train",
+        ),
         Verdict.LOCAL_SOURCES,
     ),
     **dict.fromkeys(("power-dip", "power-return", "sirens", "summed-noise"), Verdict.COMMON_CAUSE),

@@ -71,26 +71,26 @@ def _count_true_picks(case, context):
 
 
 def record_seed(split, case_set, seed):
-    """Return each case's description and its table of candidates, which is None if there are none."""
     rng, results = np.random.default_rng(seed), []
     for case in generate_case_set(case_set, split, seed):
         rows = record_case(rng, case)
-        table = (
-            np.array([tuple(row.values()) for row in rows], [(name, "f2") for name in rows[0]])
-            if rows
-            else None
-        )
-        description = (
-            seed,
-            case.family,
-            case.format,
-            len(case.is_live),
-            case.is_live.sum(),
-            case.backlog_s,
-            len(rows),
-        )
-        results.append((description, table))
+        results.append(tabulate_case(seed, case.family, case.format, case.is_live, case.backlog_s, rows))
     return results
+
+
+def tabulate_case(seed, family, case_format, is_live, backlog_s, rows):
+    """Return the description of a case, and the table of its `rows`, which is None if there are none."""
+    columns = [(name, "f2") for name in rows[0]] if rows else None
+    table = columns and np.array([tuple(row.values()) for row in rows], columns)
+    return (seed, family, case_format, len(is_live), is_live.sum(), backlog_s, len(rows)), table
+
+
+def save_cases(output, seed_results):
+    results = [item for items in seed_results.values() for item in items]
+    names = "seed,family,format,node_count,live_count,backlog_s,row_count"
+    cases = np.rec.fromrecords([description for description, _ in results], names=names)
+    rows = np.concatenate([table for _, table in results if table is not None])
+    save_candidates(output, cases, {name: rows[name] for name in rows.dtype.names})
 
 
 def main(
@@ -102,15 +102,7 @@ def main(
     case_set: CaseSet = "general",
 ):
     load_noise_records(split)
-    results = [
-        item
-        for items in map_seeds(record_seed, (split, case_set), first_seed, seeds, workers).values()
-        for item in items
-    ]
-    names = "seed,family,format,node_count,live_count,backlog_s,row_count"
-    cases = np.rec.fromrecords([description for description, _ in results], names=names)
-    rows = np.concatenate([table for _, table in results if table is not None])
-    save_candidates(output, cases, {name: rows[name] for name in rows.dtype.names})
+    save_cases(output, map_seeds(record_seed, (split, case_set), first_seed, seeds, workers))
 
 
 if __name__ == "__main__":

@@ -62,7 +62,9 @@ def list_districts(stations, is_live=None, district_size_max=DISTRICT_SIZE_MAX):
     return covered
 
 
-def find_decision_time(stations, districts, picks, is_live=None, end_time=math.inf):
+def find_decision_time(
+    stations, districts, picks, is_live=None, end_time=math.inf, interval_s=EVALUATION_INTERVAL_S
+):
     """Return when the first detector of `districts` (arrays of nodes) confirms a quake, or infinity."""
     decision_time = math.inf
     for nodes in districts:
@@ -83,7 +85,7 @@ def find_decision_time(stations, districts, picks, is_live=None, end_time=math.i
             due_time = min(
                 evaluation.next_time or math.inf, pending[-1].received_time if pending else math.inf
             )
-            now = max(due_time, now + EVALUATION_INTERVAL_S)
+            now = max(due_time, now + interval_s)
     return decision_time
 
 

@@ -59,6 +59,17 @@ def judge_candidate(context: CandidateContext) -> Judgment:
     """Return `QUAKE`, the gate that refuses the candidate, or its most probable other cause."""
     if verdict := find_failed_gate(context):
         return Judgment(verdict, is_clear=verdict is Verdict.BACKGROUND)
+    log_odds, noise_class = compute_log_odds(context)
+    is_live = context.picks.has_amplitude_updates
+    threshold = compute_threshold(context.sites.live_site_count, context.threshold_age_s, is_live)
+    if log_odds >= threshold + context.settings.evidence_margin:
+        return Judgment(Verdict.QUAKE if gates.has_quorum(context) else Verdict.NO_QUORUM)
+    final_threshold = compute_threshold(context.sites.live_site_count, math.inf, is_live)
+    return Judgment(noise_class, is_clear=log_odds < final_threshold - _CLEAR_REFUSAL_MARGIN)
+
+
+def compute_log_odds(context: CandidateContext) -> tuple[float, Verdict]:
+    """Return the log odds of a quake against all noise, and the most probable class of noise."""
     # Both are loaded by the warm-up, so that no decision waits for the disk.
     quiet_model, coda_model, features = load_model(), load_model(CODA_WEIGHTS_PATH), compute_features(context)
     log_odds, noise_class = _apply_model(quiet_model, features)
@@ -70,16 +81,10 @@ def judge_candidate(context: CandidateContext) -> Judgment:
     if context.sites.live_site_count <= SMALL_SITE_COUNT:
         s_site_count = timing.count_s_wave_sites(context.sites, context.picks, context.candidate)
         log_odds += _LOG_ODDS_PER_S_SITE * min(s_site_count, _S_SITE_COUNT_MAX)
-    is_live = context.picks.has_amplitude_updates
-    threshold = compute_threshold(context.sites.live_site_count, context.threshold_age_s, is_live)
-    if log_odds >= threshold + context.settings.evidence_margin:
-        return Judgment(Verdict.QUAKE if gates.has_quorum(context) else Verdict.NO_QUORUM)
-    final_threshold = compute_threshold(context.sites.live_site_count, math.inf, is_live)
-    return Judgment(noise_class, is_clear=log_odds < final_threshold - _CLEAR_REFUSAL_MARGIN)
+    return log_odds, noise_class
 
 
 def _apply_model(model: Model, features: dict[str, float]) -> tuple[float, Verdict]:
-    """Return the log odds of a quake against all noise, and the most probable class of noise."""
     (log_odds,) = model.compute_log_odds(np.array([[features[name] for name in model.feature_names]]))
     return float(-np.logaddexp.reduce(-log_odds)), NOISE_CLASSES[log_odds.argmin()]
 
