@@ -32,15 +32,20 @@ to its new index, because their fingerprint was a prefix of the signature, which
 move. A pick that release 0.2 archived cannot be compared, so its copy is kept among the conflicting picks. Taking any pick with that sequence number for
 a duplicate was rejected, because it could discard a different one. After a rollback to 0.2, a repeated upload of a newly archived pick is listed there too.
 
-**Remaining:** A subscriber, such as the one in `network drill`, logs "cannot verify an event" if a gateway replays a past alert of such a committee. Its key
-directory has no former indexes. That test is expected to fail. The recovery resets the committee, so no later alert is affected.
+**Fifth follow-up:** A subscriber has one key for each index, so it could not verify a past alert of such a committee. No signature said which key an epoch meant by an index.
 
-**Why it waits for member IDs that derive from keys:** A subscriber must learn which key an epoch meant by an index, and no signature of the lost timeline says so. Epochs, votes and the root's appointment all name indexes.
-
-| Source of that key | Why not |
+| Source of that key | Result |
 |---|---|
 | The vote carries its key | Nothing binds that key to the epoch's index, so any member could claim a committee member's. |
-| The key directory lists former indexes, or the keys of past epochs | The restored server can derive those only from the former indexes. It would be a fifth repair that depends on reused indexes, in a public format that clients must then read for good. |
-| Epochs and their changes name keys | It is sound, and is the redesign itself: every appointment, endorsement, vote and revocation changes, and an epoch grows by 160 bytes in each certificate. Certificates that are stored today would still have only indexes. |
+| The key directory lists former indexes | It would be one more repair that depends on reused indexes, in a public format. |
+| Epochs name keys | It is sound, but adds 160 bytes to each certificate, or 17 with a hash. |
+| Whatever appoints an epoch also signs 8 bytes of each member's key | Built. Certificates do not change, and a verifier looks at those bytes only after a signature has failed. |
 
-**Test:** `test_records_of_an_index_do_not_pass_to_another_key`, and the tests of a recovered member beside it.
+An epoch change grows by 42 bytes, and four still fit a datagram. The roster and the key directory have the same for each root and checkpoint. The verifier finds the whole key among the present members, so a key that is absent or
+revoked counts for nothing. To exploit the short prefix, an attacker would have to enroll three keys that match those of three members of one epoch which have all lost their indexes.
+
+The present owner of an index may still vote in its place, because the mesh addresses members by index, and a committee must not fall silent after a restore. All votes of a certificate must verify in one of the two ways, so no key counts twice.
+
+**Remaining:** An emergency epoch has no appointment, so a subscriber still cannot verify a past emergency alert with such a voter. Neither can it verify those of a recovery that an earlier release made. The catalog verifies both.
+
+**Test:** `test_records_of_an_index_do_not_pass_to_another_key`, the tests of a recovered member beside it, and `tests/protocol/test_epoch_keys.py`.

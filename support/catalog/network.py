@@ -20,6 +20,7 @@ from quakemesh.catalog.review.reviewer import Reviewer
 from quakemesh.catalog.server import run_catalog
 from quakemesh.member.uploader import Uploader
 from quakemesh.protocol.catalog_key_file import add_catalog_key
+from quakemesh.protocol.epoch_keys import build_key_ids, get_appointed_key_ids
 from quakemesh.protocol.picks import sign_pick
 from quakemesh.protocol.roster import Member, build_roster, read_roster
 from quakemesh.protocol.upload import UPLOAD_PATH, UPLOADS, Cursor, Upload
@@ -72,6 +73,7 @@ class Network:
                 "initial_epoch": initial_epoch or previous.initial_epoch,
                 "root_epochs": previous.root_epochs + (initial_epoch,) * is_reset,
             }
+            options.setdefault("key_ids", get_appointed_key_ids(previous))
         temporary_path = self.directory / "roster.new"
         temporary_path.write_bytes(build_roster(self.signing_key, self.members, **options))
         self.roster = read_roster(temporary_path.replace(self.config.roster_file), self.config.network_key)
@@ -102,7 +104,8 @@ class Network:
         return sign_certificate(alert, epoch or self.roster.initial_epoch, get_key=self.keys.__getitem__)
 
     def build_epoch_change(self, epoch, successor):
-        return sign_epoch_change(epoch, successor, get_key=self.keys.__getitem__)
+        key_ids = build_key_ids(self.roster, successor)
+        return sign_epoch_change(epoch, successor, get_key=self.keys.__getitem__, key_ids=key_ids)
 
     def ingest_records(self, picks=(), certificates=(), measured_picks=()):
         """Commit an upload from each node of `picks`, and `certificates` from node 0, without HTTP."""

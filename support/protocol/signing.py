@@ -6,11 +6,19 @@ from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from quakemesh.protocol import wire
-from quakemesh.protocol.alerts import Alert, Ballot, Certificate, Epoch, EpochChange
+from quakemesh.protocol.alerts import (
+    Alert,
+    Ballot,
+    Certificate,
+    Epoch,
+    EpochChange,
+    LinkBatch,
+    LinkCertificate,
+)
 from quakemesh.protocol.picks import sign_pick
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.protocol.versions import compute_next_version
-from quakemesh.protocol.votes import sign_vote
+from quakemesh.protocol.votes import NULL_BALLOT, sign_vote
 from quakemesh.seismology.types import Solution, Station, Trigger
 
 NOW = 1_800_000_000.0
@@ -74,8 +82,14 @@ def sign_certificate(alert, epoch=INITIAL_EPOCH, voters=None, get_key=derive_key
     return Certificate(alert, epoch, BALLOT, sign_votes(epoch, alert, voters, get_key=get_key))
 
 
-def sign_epoch_change(epoch, successor, voters=None, ballot=BALLOT, get_key=derive_key):
-    return EpochChange(successor, ballot, sign_votes(epoch, successor, voters, ballot, get_key))
+def sign_links(*groups, issued_time=NOW + 3600, epoch=INITIAL_EPOCH, voters=None, get_key=derive_key):
+    batch = LinkBatch(round(issued_time * 1000), groups)
+    return LinkCertificate(batch, epoch, sign_votes(epoch, batch, voters, NULL_BALLOT, get_key))
+
+
+def sign_epoch_change(epoch, successor, voters=None, ballot=BALLOT, get_key=derive_key, key_ids=b""):
+    value = (successor, key_ids) if key_ids else successor
+    return EpochChange(successor, ballot, sign_votes(epoch, value, voters, ballot, get_key), key_ids)
 
 
 def build_epoch_history(epoch, spare, change_count, get_key=derive_key):

@@ -28,6 +28,7 @@ from quakemesh.member.environment import Environment
 from quakemesh.member.roster_offer import RosterOfferQueue
 from quakemesh.member.roster_sync import run_roster_sync
 from quakemesh.node.config import NodeConfig
+from quakemesh.protocol.epoch_keys import build_key_ids, get_appointed_key_ids
 from quakemesh.protocol.picks import sign_pick
 from quakemesh.protocol.roster import read_roster
 from quakemesh.protocol.roster_transfer import LOST_ROSTER_PATH, RosterBlocks
@@ -185,6 +186,25 @@ async def test_lost_committee_resets_are_vouched_for_and_superseded(organizer, r
     assert node.chain.current == node.roster.initial_epoch
     organizer.register_members("home-7")
     assert organizer.publish_roster().initial_epoch == node.roster.initial_epoch
+
+
+async def test_recovery_keeps_the_keys_that_a_lost_reset_appointed(organizer, restore_server):
+    organizer.register_members("home-6")
+    organizer.run_command("revoke", "home-0", "home-1")
+    lost_roster = organizer.publish_roster("--reset-committee")
+    assert 6 in (epoch := lost_roster.initial_epoch).members
+    restore_server("home-6")
+    organizer.register_members("home-7")
+    organizer.publish_roster()
+    async with run_services(organizer), run_member(organizer, "home-6") as (_, task):
+        with pytest.raises(InputError, match="index 7 instead of 6"):
+            await asyncio.wait_for(task, 30)
+    roster = organizer.network.read_roster()
+    assert (
+        get_appointed_key_ids(roster)[epoch]
+        == build_key_ids(lost_roster, epoch)
+        != build_key_ids(roster, epoch)
+    )
 
 
 async def test_resets_before_and_after_a_restore_have_different_numbers(organizer, restore_server):

@@ -23,7 +23,7 @@ from quakemesh.catalog.roster_archive import select_past_roster, select_roster_v
 from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.node.pick_log import PickLog
 from quakemesh.protocol.alerts import Epoch
-from quakemesh.protocol.certificates import UnknownEpochError, verify_public_certificate
+from quakemesh.protocol.certificates import verify_public_certificate
 from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT, EpochChain
 from quakemesh.protocol.health import Health
 from quakemesh.protocol.roster import Member
@@ -361,14 +361,14 @@ async def test_records_of_an_index_do_not_pass_to_another_key(network, is_reused
     assert (await network.fetch_json("/console/events/e1/arrivals", OPERATOR_TOKEN))["peaks"] == {}
 
 
-def recover_last_member(network):
+def recover_last_member(network, **roster_options):
     """Publish a roster in which member 11 has index 12, and another key has its index."""
     network.members.append(network.members[11])
     network.keys.insert(11, SigningKey.generate())
     network.members[11] = Member(
         replace(network.members[0].station, node_id="other"), bytes(network.keys[11].verify_key)
     )
-    network.write_roster(timeline=RosterTimeline(former_indexes=((12, 11),)))
+    network.write_roster(timeline=RosterTimeline(former_indexes=((12, 11),)), **roster_options)
 
 
 async def test_member_that_gets_another_index_keeps_each_pick_once(tmp_path, database_url):
@@ -413,17 +413,21 @@ async def test_pick_that_an_earlier_release_archived_is_recognized(network):
 
 
 @pytest.mark.parametrize("change_count", [1, 2 * EPOCH_CHANGE_COUNT_MAX + 1])
-async def test_alert_of_a_committee_that_a_recovered_member_appointed_is_stored(tmp_path, change_count):
+@pytest.mark.parametrize("has_key_ids", [False, True])
+async def test_alert_of_a_committee_that_a_recovered_member_appointed_is_stored(
+    tmp_path, change_count, has_key_ids
+):
     network = Network(tmp_path)
     network.write_roster(root := Epoch(EPOCHS_PER_ROOT, (11, 1, 2, 3, 4)), is_reset=True)
     epochs = [root, *(Epoch(root.number + 1 + index, (0, 1, 2, 3, 4)) for index in range(change_count))]
     changes = [network.build_epoch_change(*pair) for pair in pairwise(epochs)]
     certificate = network.build_certificate("e1", epoch=epochs[-1])
-    recover_last_member(network)
+    recover_last_member(network, **{} if has_key_ids else {"key_ids": None})
     async with network.serve_catalog():
         await network.upload_records(1, epoch_changes=changes[:1], certificates=[certificate])
-        # The registrar has one key for each index, and would refuse the change.
-        assert (await asyncio.to_thread(fetch_epoch_chain, network.url, network.roster)).current == root
+        # After a recovery by an earlier release, the registrar would refuse the change.
+        chain = await asyncio.to_thread(fetch_epoch_chain, network.url, network.roster)
+        assert chain.current == (epochs[1] if has_key_ids else root)
         # It resets the committee with the recovery.
         reset = Epoch(2 * EPOCHS_PER_ROOT, (0, 1, 2, 3, 4))
         await network.publish_roster(reset, is_reset=True, timeline=network.roster.timeline)
@@ -436,7 +440,6 @@ async def test_alert_of_a_committee_that_a_recovered_member_appointed_is_stored(
         assert (await asyncio.to_thread(fetch_epoch_chain, network.url, network.roster)).current == reset
 
 
-@pytest.mark.xfail(reason="a subscriber has one key for each index", strict=True, raises=UnknownEpochError)
 def test_subscriber_verifies_a_past_alert_of_a_committee_that_a_recovered_member_appointed(tmp_path):
     network = Network(tmp_path)
     network.write_roster(root := Epoch(EPOCHS_PER_ROOT, (11, 1, 2, 3, 4)), is_reset=True)

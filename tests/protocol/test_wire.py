@@ -15,6 +15,7 @@ from quakemesh.mesh.roles.aggregator import OBSERVATION_COUNT_MAX, SIGNED_PICK_C
 from quakemesh.mesh.roles.associator import PROPOSAL_OBSERVATION_COUNT
 from quakemesh.protocol import alerts, messages, wire
 from quakemesh.protocol.key_directory import KeyDirectory
+from quakemesh.protocol.links import BATCH_EVENT_COUNT_MAX
 from quakemesh.protocol.observations import OBSERVATION_BYTES, pack_observation, unpack_observation
 from quakemesh.protocol.picks import AMPLITUDE_UM_S2_MAX, Pick
 from quakemesh.protocol.roster_transfer import DeltaEncoder, decode_delta, encode_roster_request
@@ -154,6 +155,8 @@ def build_largest_messages():
     records = (
         messages.EventRecord(ballot, event_id, integer, solution, True),
     ) * messages.EVENT_RECORD_COUNT_MAX
+    key_ids = bytes(alerts.COMMITTEE_SIZE * alerts.KEY_ID_BYTES)
+    batch = alerts.LinkBatch(time_ms, ((event_id, event_id),) * (BATCH_EVENT_COUNT_MAX // 2))
     table = EventTable()
     for index in range(200):
         numbered_alert = msgspec.structs.replace(alert, event_id=f"{index:016}")
@@ -182,7 +185,10 @@ def build_largest_messages():
         messages.DeliveryReport(event_id, integer, (2**32 - 1,) * 48),
         messages.Inventory(integer, table.list_inventory(), True),
         messages.ArchivePage(time_ms, integer, integer, table.list_inventory()[: messages.ARCHIVE_PAGE_SIZE]),
-        messages.EpochUpdate((alerts.EpochChange(epoch, ballot, votes),) * messages.EPOCH_CHANGE_COUNT_MAX),
+        messages.EpochUpdate(
+            (alerts.EpochChange(epoch, ballot, votes, key_ids),) * messages.EPOCH_CHANGE_COUNT_MAX
+        ),
+        messages.LinkAnnouncement(alerts.LinkCertificate(batch, epoch, votes)),
     ]
 
 

@@ -126,9 +126,10 @@ class OrderSubmission:
         return receipt
 
     def _fetch_chain(self, url: str, certificate: Certificate) -> EpochChain:
-        chain, epoch, queries = EpochChain(self._roster, keeps_history=True), certificate.epoch, set()
-        while epoch.is_regular and epoch not in chain and "rivals" not in queries:
-            query = f"after={chain.find_known_number(epoch.number)}"
+        chain, queries = EpochChain(self._roster, keeps_history=True), set()
+        epochs = [epoch for epoch in certificate.epochs if epoch.is_regular]
+        while (epochs := [epoch for epoch in epochs if epoch not in chain]) and "rivals" not in queries:
+            query = f"after={chain.find_known_number(epochs[0].number)}"
             queries.add(query := "rivals" if query in queries else query)
             response = send_request(f"{url}?{query}", None, ROSTER_BYTES_MAX)
             # Revoked voters may have signed the false alert that is to be cancelled.

@@ -1,6 +1,7 @@
 """Builds and signs the next roster version from the registry."""
 
 import time
+from collections import ChainMap
 from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any
@@ -17,6 +18,7 @@ from quakemesh.administration.roster_adoption import adopt_roster
 from quakemesh.administration.roster_query import fetch_newest_roster
 from quakemesh.errors import InputError
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch
+from quakemesh.protocol.epoch_keys import get_appointed_key_ids
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.protocol.roster_header import FORMAT_VERSION, RosterTimeline
@@ -145,7 +147,8 @@ def _build_next_roster(
     epoch, root_epochs = select_epochs(
         network, registry, predecessors, candidate, reset_committee, checkpoints
     )
-    return version, build(epoch, root_epochs=root_epochs)
+    key_ids = dict(ChainMap(*map(get_appointed_key_ids, predecessors)))
+    return version, build(epoch, root_epochs=root_epochs, key_ids=key_ids)
 
 
 def _round_positions(members: Iterable[Member]) -> list[Member]:

@@ -62,8 +62,8 @@ class CommitteeRecords:
             return max(0, epochs[0].number - EPOCH_CHANGE_COUNT_MAX)
         numbers = [epoch.number for epoch in epochs[-1:] if self._is_known(epoch)]
         for certificate in upload.certificates:
-            if certificate.epoch in self._unknown_epochs:
-                numbers.append(max(0, certificate.epoch.number - 1))
+            for epoch in self._unknown_epochs.intersection(certificate.epochs):
+                numbers.append(max(0, epoch.number - 1))
         return min(numbers, default=None)
 
     def add_epoch_change(self, change: EpochChange, sender_index: int) -> bool:
@@ -131,8 +131,9 @@ class CommitteeRecords:
         roster = self._roster
         if any(pick.node_index >= len(roster) for pick in certificate.alert.evidence):
             raise UnknownEpochError(f"roster version {roster.version} lacks a node of the evidence")
-        if certificate.epoch.is_regular and not self._is_known(certificate.epoch):
-            self._unknown_epochs.add(certificate.epoch)
+        for epoch in certificate.epochs:
+            if epoch.is_regular and not self._is_known(epoch):
+                self._unknown_epochs.add(epoch)
         quorum = certificate.alert.quorum
         try:
             verify_past_certificate(self._chain, certificate, partial(find_signers, roster))

@@ -297,7 +297,8 @@ class Subscription:
                 self._on_update(event)
 
     async def _accept_certificate(self, url: str, certificate: Certificate, is_expired: bool) -> None:
-        await self._load_epoch(url, certificate.epoch)
+        for epoch in certificate.epochs:
+            await self._load_epoch(url, epoch)
         self._trust.verify_certificate(certificate)
         # A gateway passes a shadow alert on only if its roster has released it.
         deadline = self.clock.compute_deadline(certificate.alert)

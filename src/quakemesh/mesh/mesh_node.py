@@ -399,7 +399,7 @@ class MeshNode:
                     self._gossip.handle_message(sender, message)
                 case messages.ArchiveNotice() | messages.ArchiveQuery() | messages.ArchivePage():
                     self._gossip.handle_message(sender, message)
-                case messages.TrustNotice():
+                case messages.TrustNotice() | messages.LinkAnnouncement():
                     self._gossip.handle_message(sender, message)
                 case messages.Accepted() if self._member.cell is None:
                     self._gossip.handle_votes(sender, message)

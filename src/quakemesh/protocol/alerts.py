@@ -16,10 +16,13 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution
 COMMITTEE_SIZE = 5
 LINKED_EVENT_COUNT_MAX = 8
 DIGEST_BYTES = 32
+KEY_ID_BYTES = 8
 
 Status = Literal["active", "merged", "cancelled"]
 EventId = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-z]{1,16}\Z")]
 Evidence = Annotated[tuple[Pick, ...], msgspec.Meta(max_length=EVIDENCE_COUNT_MAX)]
+KeyIds = Annotated[bytes, msgspec.Meta(max_length=COMMITTEE_SIZE * KEY_ID_BYTES)]
+"""The first bytes of the key of each member of an epoch. See `protocol.epoch_keys`."""
 SignedArea = Annotated[AlarmArea, msgspec.Meta(max_length=SIGNED_ZONE_COUNT_MAX * ZONE_BYTES)]
 
 
@@ -35,6 +38,9 @@ class Issue(msgspec.Struct, frozen=True, array_like=True):
 
     version: SafeInteger
     time_s: Annotated[int, msgspec.Meta(ge=0, lt=2**38)]
+
+
+MiddleIssues = tuple[Issue | Annotated[int, msgspec.Meta(ge=0, le=127)], ...]
 
 
 class Alert(msgspec.Struct, frozen=True, array_like=True):
@@ -59,7 +65,7 @@ class Alert(msgspec.Struct, frozen=True, array_like=True):
     """This ID's first version, which every later CAP message references. None in that version."""
     shadow_roster_version: SafeInteger = 0
     """The version of the roster from which the leader took `is_shadow`. A later roster overrules that."""
-    middle_issues: tuple[Issue | Annotated[int, msgspec.Meta(ge=0, le=127)], ...] = ()
+    middle_issues: MiddleIssues = ()
     """The versions between the first and this one, as `protocol.issues` encodes them."""
     extension: bytes = b""
     """The fields of later releases, which this one signs, verifies and forwards without reading them."""
@@ -136,6 +142,30 @@ class Vote(msgspec.Struct, frozen=True, array_like=True):
 
 
 Votes = Annotated[tuple[Vote, ...], msgspec.Meta(max_length=COMMITTEE_SIZE)]
+_LinkGroup = Annotated[tuple[EventId, ...], msgspec.Meta(min_length=2, max_length=LINKED_EVENT_COUNT_MAX + 1)]
+
+
+class LinkBatch(msgspec.Struct, frozen=True, array_like=True):
+    """Each group has the IDs of one expired quake, of which the lowest survives. See `protocol.links`."""
+
+    issued_time_ms: TimeMs
+    groups: Annotated[tuple[_LinkGroup, ...], msgspec.Meta(min_length=1)]
+
+
+class LinkCertificate(msgspec.Struct, frozen=True, array_like=True):
+    batch: LinkBatch
+    epoch: Epoch
+    votes: Votes
+
+
+class LinkProof(msgspec.Struct, frozen=True, array_like=True):
+    """The `links` from which a version was derived, and the fields of its base that they replaced."""
+
+    links: LinkCertificate
+    version: SafeInteger
+    issued_time_ms: TimeMs
+    first_issue: Issue | None
+    middle_issues: MiddleIssues
 
 
 class Certificate(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -146,6 +176,12 @@ class Certificate(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tr
     ballot: Ballot
     votes: Votes
     operator_signature: Signature | None = None
+    link_proof: LinkProof | None = None
+
+    @property
+    def epochs(self) -> tuple[Epoch, ...]:
+        """The epochs that a verifier must know."""
+        return (self.epoch, self.link_proof.links.epoch) if self.link_proof else (self.epoch,)
 
     @property
     def is_order(self) -> bool:
@@ -158,12 +194,14 @@ def has_regular_majority(certificate: Certificate, regular_epoch: Epoch) -> bool
     return not certificate.epoch.emergency or len(voters) >= regular_epoch.majority
 
 
-class EpochChange(msgspec.Struct, frozen=True, array_like=True):
+class EpochChange(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """The regular epoch `successor`, signed by a majority of the epoch before it under one ballot."""
 
     successor: Epoch
     ballot: Ballot
     votes: Votes
+    key_ids: KeyIds = b""
+    """The votes sign them too. A stored change of protocol 1 has none."""
 
 
 def build_alert_record(alert: Alert, get_node_id: Callable[[int], str] | None = None) -> dict[str, Any]:

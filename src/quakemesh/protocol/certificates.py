@@ -11,15 +11,24 @@ from functools import lru_cache
 import msgspec
 
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.alerts import COMMITTEE_SIZE, Alert, Certificate, Epoch, has_regular_majority
+from quakemesh.protocol.alerts import (
+    COMMITTEE_SIZE,
+    Alert,
+    Certificate,
+    Epoch,
+    LinkCertificate,
+    Vote,
+    has_regular_majority,
+)
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.event_ids import get_event_time
 from quakemesh.protocol.key_directory import KeysAtTime, KeySource, Revocations
 from quakemesh.protocol.keys import verify_value
+from quakemesh.protocol.links import apply_links, remove_links, verify_batch
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.versions import is_valid_version
-from quakemesh.protocol.votes import NULL_BALLOT, get_signed_value, is_majority_revoked, verify_majority
+from quakemesh.protocol.votes import NULL_BALLOT, get_signed_value, is_majority_revoked
 from quakemesh.seismology.alarm_area import is_valid_area
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, satisfies_quorum
 from quakemesh.seismology.types import Solution, StationTable
@@ -105,6 +114,19 @@ def verify_past_certificate(
     verify_alert(chain.keys, certificate.alert, certificate.epoch, verified_indexes)
 
 
+def verify_links(chain: EpochChain, links: LinkCertificate) -> None:
+    """Raise VerificationError unless the majority of a regular epoch signed a valid batch."""
+    if not links.epoch.is_regular:
+        raise VerificationError("only a regular epoch can link a batch of IDs")
+    verify_batch(links.batch)
+    _verify_signers(chain, links.epoch, links.votes)
+    chain.verify_majority(links.votes, links.epoch, NULL_BALLOT, links.batch)
+
+
+def have_links_authority(chain: EpochChain, links: LinkCertificate, keys: Revocations) -> bool:
+    return chain.has_authority(links.epoch, keys) and not is_majority_revoked(keys, links.votes, links.epoch)
+
+
 def has_authority(roster: Roster, certificate: Certificate) -> bool:
     """Return whether the verified `certificate` may warn a receiver that has `roster`.
 
@@ -131,6 +153,8 @@ def verify_public_certificate(chain: EpochChain, certificate: Certificate) -> No
         )
     if not chain.has_authority(certificate.epoch, keys):
         raise VerificationError(f"epoch {certificate.epoch.number} was appointed by revoked members")
+    if (proof := certificate.link_proof) and not have_links_authority(chain, proof.links, keys):
+        raise VerificationError(f"event {certificate.alert.event_id} was linked by revoked members")
     if certificate.alert.redaction is None or certificate.alert.evidence:
         verify_alert(chain.keys, certificate.alert, certificate.epoch)
         return
@@ -144,6 +168,8 @@ def verify_public_certificate(chain: EpochChain, certificate: Certificate) -> No
 def _are_signers_revoked(keys: Revocations, certificate: Certificate) -> bool:
     if certificate.is_order:
         return keys.is_key_retired(certificate.epoch.number)
+    if (proof := certificate.link_proof) and is_majority_revoked(keys, proof.links.votes, proof.links.epoch):
+        return True
     return is_majority_revoked(keys, certificate.votes, certificate.epoch)
 
 
@@ -168,16 +194,26 @@ def _verify_operator_signature(keys: KeySource, certificate: Certificate, signat
 
 
 def _verify_votes(chain: EpochChain, certificate: Certificate) -> None:
+    if (proof := certificate.link_proof) is not None:
+        verify_links(chain, proof.links)
+        linked, certificate = certificate, remove_links(certificate)
+        if apply_links(certificate, proof.links) != linked:
+            raise VerificationError(
+                f"the version of event {linked.alert.event_id} contradicts its link_proof"
+            )
     if certificate.operator_signature is not None:
         _verify_operator_signature(chain.keys, certificate, certificate.operator_signature)
         return
-    epoch = certificate.epoch
+    _verify_signers(chain, certificate.epoch, certificate.votes)
+    chain.verify_majority(certificate.votes, certificate.epoch, certificate.ballot, certificate.alert)
+
+
+def _verify_signers(chain: EpochChain, epoch: Epoch, votes: Sequence[Vote]) -> None:
     if not epoch.emergency and epoch not in chain:
         error_type = VerificationError if chain.is_root_number(epoch.number) else UnknownEpochError
         raise error_type(f"epoch {epoch.number} with members {epoch.members} is not in the signed chain")
-    if any(vote.node_index >= len(chain.keys) for vote in certificate.votes):
+    if any(vote.node_index >= len(chain.keys) for vote in votes):
         raise UnknownEpochError(f"epoch {epoch.number} with members {epoch.members} has an unknown voter")
-    verify_majority(chain.keys, certificate.votes, epoch, certificate.ballot, certificate.alert)
 
 
 def _verify_fields(alert: Alert, epoch: Epoch) -> None:

@@ -21,10 +21,11 @@ from itertools import islice
 import msgspec
 
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.alerts import Epoch, EpochChange
+from quakemesh.protocol.alerts import Ballot, Epoch, EpochChange, Votes
+from quakemesh.protocol.epoch_keys import EpochKeys, build_key_ids, get_appointed_key_ids
 from quakemesh.protocol.key_directory import KeySource, Revocations
 from quakemesh.protocol.picks import SafeInteger
-from quakemesh.protocol.votes import NULL_BALLOT, is_majority_revoked, verify_majority
+from quakemesh.protocol.votes import NULL_BALLOT, SignedValue, is_majority_revoked, verify_majority
 
 EPOCHS_PER_ROOT = 1_000_000
 CHECKPOINT_INTERVAL = 16
@@ -67,6 +68,7 @@ class EpochChain:
         self._changes: dict[Epoch, EpochChange] = {}
         self._predecessors: dict[Epoch, Epoch] = {}
         self._appointed_epochs: dict[int, Epoch] = {}
+        self._appointed_key_ids: dict[Epoch, bytes] = {}
         self._recorded_epochs: list[Epoch] | None = None
         self.replace_keys(keys)
 
@@ -158,6 +160,17 @@ class EpochChain:
                 return False
         return True
 
+    def verify_majority(self, votes: Votes, epoch: Epoch, ballot: Ballot, value: SignedValue) -> None:
+        """All of `votes` must be of the present owners of their indexes, or all of the appointed keys."""
+        try:
+            verify_majority(self.keys, votes, epoch, ballot, value)
+        except VerificationError:
+            change = self._changes.get(epoch)
+            key_ids = (change and change.key_ids) or self._appointed_key_ids.get(epoch)
+            if not key_ids or key_ids == build_key_ids(self.keys, epoch):
+                raise
+            verify_majority(EpochKeys(self.keys, epoch, key_ids), votes, epoch, ballot, value)
+
     def can_follow(self, epoch: Epoch) -> bool:
         """Return whether `epoch` is a rival that descends from the latest appointed epoch."""
         branch = self.list_branch(epoch)
@@ -187,6 +200,7 @@ class EpochChain:
     def replace_keys(self, keys: KeySource) -> None:
         """Follow the epochs that `keys` appoints. Known epochs that contradict those become rivals."""
         self.keys = keys
+        self._appointed_key_ids = get_appointed_key_ids(keys) | self._appointed_key_ids
         appointed_epochs = {epoch.number: epoch for epoch in (*keys.root_epochs, keys.initial_epoch)}
         new_epochs = [epoch for _, epoch in appointed_epochs.items() - self._appointed_epochs.items()]
         self._appointed_epochs |= appointed_epochs
@@ -227,11 +241,12 @@ class EpochChain:
             return None
         if change.ballot == NULL_BALLOT:
             raise VerificationError(f"epoch {number} is endorsed but not decided")
+        value = (change.successor, change.key_ids) if change.key_ids else change.successor
         for candidate in candidates:
             try:
                 if len(change.votes) > candidate.majority:
                     raise VerificationError(f"epoch {number} has more votes than a datagram allows")
-                verify_majority(self.keys, change.votes, candidate, change.ballot, change.successor)
+                self.verify_majority(change.votes, candidate, change.ballot, value)
             except VerificationError as error:
                 reason = str(error)
             else:

@@ -5,7 +5,7 @@ from typing import NamedTuple, Protocol, Self
 import msgspec
 
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.alerts import Epoch, KeyIds
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import Signature
 
@@ -17,7 +17,12 @@ class Revocations(Protocol):
         """Return whether the network's key after `rotation_count` rotations has a successor."""
 
 
-class KeySource(Revocations, Protocol):
+class PublicKeys(Protocol):
+    def get_public_key(self, node_index: int, allow_revoked: bool = False) -> bytes:
+        """Raise VerificationError if `node_index` is unknown or revoked."""
+
+
+class KeySource(Revocations, PublicKeys, Protocol):
     """What signature verification needs. Both `Roster` and `KeyDirectory` provide it."""
 
     @property
@@ -35,10 +40,14 @@ class KeySource(Revocations, Protocol):
     @property
     def root_epochs(self) -> tuple[Epoch, ...]: ...
 
+    @property
+    def root_key_ids(self) -> tuple[bytes, ...]:
+        """The `KeyIds` of each of `root_epochs`. A roster of protocol 1 has none."""
+
     def __len__(self) -> int: ...
 
-    def get_public_key(self, node_index: int, allow_revoked: bool = False) -> bytes:
-        """Raise VerificationError if `node_index` is unknown or revoked."""
+    def find_index_by_key(self, public_key: bytes) -> int | None:
+        """`public_key` may be a prefix."""
 
 
 class KeysAtTime(NamedTuple):
@@ -70,6 +79,7 @@ class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
     revocation_times: dict[int, float] = {}
     rotation_times: dict[int, float] = {}
     """When each retired network key got its successor, by the number of rotations before it."""
+    root_key_ids: tuple[KeyIds, ...] = ()
 
     @classmethod
     def from_bytes(cls, data: bytes, network_key: bytes) -> Self:
@@ -91,6 +101,9 @@ class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
         if not 0 <= node_index < len(self.public_keys) or (self.is_revoked(node_index) and not allow_revoked):
             raise VerificationError(f"node_index {node_index} is unknown or revoked")
         return self.public_keys[node_index]
+
+    def find_index_by_key(self, public_key: bytes) -> int | None:
+        return next((index for index, key in enumerate(self.public_keys) if key.startswith(public_key)), None)
 
     def is_revoked(self, node_index: int) -> bool:
         return node_index in self.revoked_indexes

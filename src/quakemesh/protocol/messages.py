@@ -18,6 +18,8 @@ from quakemesh.protocol.alerts import (
     EpochChange,
     EventId,
     Evidence,
+    LinkBatch,
+    LinkCertificate,
     Vote,
     Votes,
 )
@@ -29,7 +31,7 @@ from quakemesh.seismology.types import PhaseHint, ShakingPeak, Solution
 EVENT_RECORD_COUNT_MAX = 5
 EPOCH_CHANGE_COUNT_MAX = 4
 ARCHIVE_PAGE_SIZE = 24
-REQUESTED_EVENT_COUNT_MAX = 4
+REQUESTED_EVENT_COUNT_MAX = ARCHIVE_PAGE_SIZE // 2
 AGE_MS_MAX = 2**32 - 1
 SHAKING_PEAK_COUNT_MAX = 4
 
@@ -296,7 +298,7 @@ class ArchiveNotice(_Record, frozen=True, tag=32):
 class ArchiveQuery(_Record, frozen=True, tag=33):
     """Requests the certificates of `event_ids` and an empty page, or else the page after `sequence`.
 
-    Unless `lists_all`, the page has only the trusted versions that link IDs.
+    Unless `lists_all`, the page has only the batches and the trusted versions that link IDs.
     """
 
     event_ids: Annotated[tuple[EventId, ...], Meta(max_length=REQUESTED_EVENT_COUNT_MAX)]
@@ -312,6 +314,24 @@ class ArchivePage(_Record, frozen=True, tag=34):
     last_sequence: SafeInteger
     end_sequence: SafeInteger
     items: Annotated[tuple[InventoryEntry, ...], Meta(max_length=ARCHIVE_PAGE_SIZE)]
+
+
+class LinkRequest(_Record, frozen=True, tag=35):
+    """From the leader to the members of `epoch`."""
+
+    epoch: Epoch
+    batch: LinkBatch
+
+
+class LinkVote(_Record, frozen=True, tag=36):
+    batch_id: EventId
+    vote: Vote
+
+
+class LinkAnnouncement(_Record, frozen=True, tag=37):
+    """Answers an `ArchiveQuery` for the ID of a batch."""
+
+    certificate: LinkCertificate
 
 
 class EpochUpdate(_Record, frozen=True, tag=17):
@@ -335,8 +355,10 @@ class SilentTestReply(_Record, frozen=True, tag=31):
 
 
 LeaderRequest = Prepare | Lead | Accept | AcceptReconfiguration
-LeaderReply = Promise | ReconfigurationAccepted | Reject | Endorsement
-CommitteeMessage = LeaderRequest | LeaderReply | Resignation | Proposal | ShakingReport | Accepted
+LeaderReply = Promise | ReconfigurationAccepted | Reject | Endorsement | LinkVote
+CommitteeMessage = (
+    LeaderRequest | LeaderReply | LinkRequest | Resignation | Proposal | ShakingReport | Accepted
+)
 GossipMessage = (
     Announcement
     | TrustNotice
@@ -346,6 +368,7 @@ GossipMessage = (
     | ArchiveNotice
     | ArchiveQuery
     | ArchivePage
+    | LinkAnnouncement
 )
 TestMessage = SilentTest | SilentTestReply
 Message = (

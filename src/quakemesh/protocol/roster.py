@@ -15,7 +15,7 @@ import os
 import shutil
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 from ipaddress import IPv4Address
 from pathlib import Path
@@ -27,6 +27,7 @@ from numpy.typing import NDArray
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch
+from quakemesh.protocol.epoch_keys import build_key_ids
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.key_directory import KeyDirectory
 from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value
@@ -116,6 +117,7 @@ class Roster:
         """The latest epoch that the network's key vouches for. The current one descends from it."""
         self.root_epochs = header.root_epochs or (header.initial_epoch,)
         """Every root that this version or an earlier one has appointed, and the latest checkpoints."""
+        self.root_key_ids = header.root_key_ids
         self.format_version = header.format_version
         self.detector_settings = header.build_detector_settings()
         self.is_shadow_mode = header.is_shadow_mode
@@ -229,7 +231,9 @@ class Roster:
         )
 
     def find_index_by_key(self, public_key: bytes) -> int | None:
-        matches = np.flatnonzero(self._records["public_key"] == np.void(public_key))
+        """`public_key` may be a prefix."""
+        prefixes = self._records["public_key"].astype(f"V{len(public_key)}", copy=False)
+        matches = np.flatnonzero(prefixes == np.void(public_key))
         return int(matches[0]) if len(matches) else None
 
     def find_index_by_id(self, node_id: str) -> int | None:
@@ -286,6 +290,7 @@ def build_roster(
     key_chain: KeyChain | None = None,
     detector_settings: DetectorSettings = DEFAULT_SETTINGS,
     root_epochs: tuple[Epoch, ...] = (),
+    key_ids: Mapping[Epoch, bytes] | None = None,
     is_shadow_mode: bool = False,
     quarantined_site_ids: tuple[str, ...] | None = None,
     timeline: RosterTimeline | None = None,
@@ -296,6 +301,7 @@ def build_roster(
     `initial_epoch` anchors the chain of committee epochs. It defaults to the top of the committee ranking,
     which is right for version 1 only: pass the previous roster's value when building a later version.
     `key_chain` ends with the signing key, and defaults to that key alone.
+    `key_ids` has those of the epochs that earlier versions appointed. Any other means the keys of `members`.
     """
     key_chain = key_chain or KeyChain(bytes(network_signing_key.verify_key))
     if version not in key_chain.roster_versions:
@@ -308,6 +314,7 @@ def build_roster(
         topology = _build_topology(records, key_chain.first_key, cell_size_max, district_size_max)
         initial_epoch = Epoch(0, topology.committee_ranking[:COMMITTEE_SIZE])
     ids = np.array([(item.station.node_id.encode(), item.station.site_id.encode()) for item in members], _IDS)
+    directory = KeyDirectory(version, initial_epoch, [], [item.public_key for item in members], (), key_chain)
     header = RosterHeader(
         version,
         initial_epoch,
@@ -319,6 +326,10 @@ def build_roster(
         msgspec.structs.asdict(detector_settings),
         is_shadow_mode=is_shadow_mode,
         root_epochs=root_epochs,
+        root_key_ids=tuple(
+            (key_ids or {}).get(epoch) or build_key_ids(directory, epoch)
+            for epoch in root_epochs or (initial_epoch,)
+        ),
         is_upgrade_finished=True,
         format_version=FORMAT_VERSION,
         revocation_signatures=tuple(
@@ -423,6 +434,7 @@ def _build_key_directory(
         header.root_epochs,
         dict(timeline.revocation_times),
         dict(timeline.rotation_times),
+        header.root_key_ids,
     )
     fields = msgspec.structs.astuple(directory)
     return fields if format_version else fields[: 7 if header.root_epochs and not has_node_ids else 6]

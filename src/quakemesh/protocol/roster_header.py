@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.alerts import Epoch, KeyIds
 from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import PublicKey, Signature
@@ -62,6 +62,7 @@ class RosterHeader(msgspec.Struct, frozen=True):
     """Of the key directory in `format_version`."""
     revocation_signatures: tuple[Signature, ...] = ()
     """One for each of `Roster.signed_revocations`."""
+    root_key_ids: tuple[KeyIds, ...] = ()
 
     def build_detector_settings(self) -> DetectorSettings:
         """Ignore the settings of later releases."""

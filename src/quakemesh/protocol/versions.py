@@ -12,7 +12,7 @@ import hashlib
 
 import msgspec
 
-from quakemesh.protocol.alerts import Ballot, Epoch, Status
+from quakemesh.protocol.alerts import Ballot, Epoch, LinkBatch, Status
 
 _ISSUER_COUNT = 10**9
 _REVISION_COUNT = 10**4
@@ -21,8 +21,9 @@ _SKIPPING_REVISION_MAX = 2000
 _STATUSES: tuple[Status, ...] = ("active", "merged", "cancelled")
 
 
-def compute_issuer_id(epoch: Epoch, ballot: Ballot) -> int:
-    digest = hashlib.blake2b(msgspec.msgpack.encode((epoch, ballot)), digest_size=8).digest()
+def compute_issuer_id(*issuer: Epoch | Ballot | LinkBatch | int) -> int:
+    """`issuer` is an epoch and a ballot, or a batch of links and the version to which it applies."""
+    digest = hashlib.blake2b(msgspec.msgpack.encode(issuer), digest_size=8).digest()
     return int.from_bytes(digest) % _ISSUER_COUNT
 
 

@@ -1,4 +1,4 @@
-"""The signatures of committee members on alerts and on successor epochs."""
+"""The signatures of committee members on alerts, successor epochs and batches of links."""
 
 from collections.abc import Sequence
 from functools import lru_cache
@@ -8,13 +8,16 @@ from msgspec.structs import fields as list_fields
 from nacl.signing import SigningKey
 
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.alerts import Alert, Ballot, Epoch, Vote
-from quakemesh.protocol.key_directory import KeySource, Revocations
+from quakemesh.protocol.alerts import Alert, Ballot, Epoch, LinkBatch, Vote
+from quakemesh.protocol.key_directory import PublicKeys, Revocations
 from quakemesh.protocol.keys import sign_value, verify_value
 from quakemesh.protocol.redaction import redact_alert
 
 NULL_BALLOT = Ballot(0, 0, 0)
-"""Lower than any leader's ballot. A vote under it endorses a successor epoch, and decides nothing."""
+"""Lower than any leader's ballot. A vote under it endorses a successor epoch, or signs a batch of links."""
+
+SignedValue = Alert | Epoch | tuple[Epoch, bytes] | LinkBatch
+"""A decided successor is signed with its `KeyIds`."""
 
 _PROTOCOL_1_FIELD_COUNT = Alert.__struct_fields__.index("alarm_area")
 _LATER_FIELD_DEFAULTS = tuple(field.default for field in list_fields(Alert)[_PROTOCOL_1_FIELD_COUNT:])
@@ -23,16 +26,16 @@ _LATER_FIELD_DEFAULTS = tuple(field.default for field in list_fields(Alert)[_PRO
 _verify_signed_value = lru_cache(maxsize=16)(verify_value)
 
 
-def sign_vote(key: SigningKey, node_index: int, epoch: Epoch, ballot: Ballot, value: Alert | Epoch) -> Vote:
+def sign_vote(key: SigningKey, node_index: int, epoch: Epoch, ballot: Ballot, value: SignedValue) -> Vote:
     signature = sign_value(key, "vote", (epoch, ballot, get_signed_value(value)))
     return Vote(node_index, signature, is_public=True)
 
 
-def verify_vote(keys: KeySource, vote: Vote, epoch: Epoch, ballot: Ballot, value: Alert | Epoch) -> None:
+def verify_vote(keys: PublicKeys, vote: Vote, epoch: Epoch, ballot: Ballot, value: SignedValue) -> None:
     _verify_vote(keys, vote, epoch, ballot, get_signed_value(value, vote.is_public))
 
 
-def _verify_vote(keys: KeySource, vote: Vote, epoch: Epoch, ballot: Ballot, signed_value: object) -> None:
+def _verify_vote(keys: PublicKeys, vote: Vote, epoch: Epoch, ballot: Ballot, signed_value: object) -> None:
     if vote.node_index not in epoch.members:
         raise VerificationError(f"voter {vote.node_index} is not a member of epoch {epoch.number}")
     public_key = keys.get_public_key(vote.node_index, allow_revoked=True)
@@ -40,7 +43,7 @@ def _verify_vote(keys: KeySource, vote: Vote, epoch: Epoch, ballot: Ballot, sign
 
 
 def verify_majority(
-    keys: KeySource, votes: Sequence[Vote], epoch: Epoch, ballot: Ballot, value: Alert | Epoch
+    keys: PublicKeys, votes: Sequence[Vote], epoch: Epoch, ballot: Ballot, value: SignedValue
 ) -> None:
     """Raise VerificationError unless a majority of `epoch`, revoked since or not, signed `value`."""
     voter_count = len({vote.node_index for vote in votes})
@@ -57,9 +60,9 @@ def is_majority_revoked(keys: Revocations, votes: Sequence[Vote], epoch: Epoch) 
     return len(voters) < min(2, epoch.majority)
 
 
-def get_signed_value(value: Alert | Epoch, is_public: bool = True) -> object:
+def get_signed_value(value: SignedValue, is_public: bool = True) -> object:
     """Return what a signature on `value` covers. A stored alert of protocol 1 has fewer signed fields."""
-    if isinstance(value, Epoch):
+    if not isinstance(value, Alert):
         return value
     fields = astuple(redact_alert(value) if is_public else value)
     has_later_fields = fields[_PROTOCOL_1_FIELD_COUNT:] != _LATER_FIELD_DEFAULTS

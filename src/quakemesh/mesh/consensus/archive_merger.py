@@ -1,13 +1,19 @@
-"""Merges the duplicate IDs of which some have left the event table, the latest quake first."""
+"""Merges the duplicate IDs of which some have left the event table, the latest quake first.
 
+Those of a long partition are linked in batches. A group that a batch cannot express gets versions of its own.
+"""
+
+import heapq
 import math
 from collections.abc import Container, Mapping, Sequence
 from typing import NamedTuple
 
 from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.consensus.batch_linker import BatchLinker
 from quakemesh.mesh.consensus.event_merging import (
     PACED_MERGE_INTERVAL_S,
     PACED_VERSION_COUNT,
+    KnownEvent,
     group_duplicates,
     is_expired_merge,
     is_long_expired,
@@ -19,16 +25,21 @@ from quakemesh.mesh.consensus.known_events import KnownEvents, build_known_event
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.local_member import LocalMember
-from quakemesh.protocol.alerts import Alert
+from quakemesh.protocol.alerts import LINKED_EVENT_COUNT_MAX, Alert
+from quakemesh.protocol.event_ids import get_event_time
+from quakemesh.protocol.links import can_link
 from quakemesh.protocol.messages import Accept, ArchiveQuery, EventRecord
 from quakemesh.protocol.versions import get_version_status
 from quakemesh.seismology.tracking.events import ONSET_INTERVAL_S_MAX
 from quakemesh.seismology.tracking.solutions import get_onset
+from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 # A merge is four datagrams from the leader to each member, which accepts 200 a second.
 _STEP_INTERVAL_S = 0.04
-_REVIEW_COUNT_MAX = 8
+_REVIEW_COUNT_MAX = 12
 _FORGERY_RECHECK_S = 5.0
+# Voters require half of it, which leaves room for the errors of their clocks.
+_BATCH_AGE_S_MIN = 2 * PICK_AGE_S_MAX
 
 
 class _EventKey(NamedTuple):
@@ -37,11 +48,14 @@ class _EventKey(NamedTuple):
 
 
 class ArchiveMerger:
-    def __init__(self, member: LocalMember, clock: Clock, channel: Channel, events: EventTable) -> None:
+    def __init__(
+        self, member: LocalMember, clock: Clock, channel: Channel, events: EventTable, linker: BatchLinker
+    ) -> None:
         self._member = member
         self._clock = clock
         self._channel = channel
         self._events = events
+        self._linker = linker
         self._queued_sequence = 0
         self._queued_versions: dict[tuple[str, bool], int] = {}
         # Both hold events that have changed since their last review.
@@ -51,7 +65,7 @@ class ArchiveMerger:
 
     @property
     def is_busy(self) -> bool:
-        return bool(self._queue)
+        return bool(self._queue) or self._linker.is_busy
 
     def is_justified(self, alert: Alert) -> bool:
         """Return whether `alert` links an archived event, and can neither warn nor newly cancel."""
@@ -85,11 +99,12 @@ class ArchiveMerger:
         self._queue_changed_events()
         now = self._clock.wall
         alerts: list[Alert] = []
-        for key in sorted(self._queue, reverse=True)[:_REVIEW_COUNT_MAX]:
-            if key.event_id not in rounds and not alerts:
+        for key in heapq.nlargest(_REVIEW_COUNT_MAX, self._queue):
+            if key.event_id not in rounds and not (alerts or self._linker.is_full):
                 events = self._load_nearby_events(key.onset_time)
                 drafts = self._review_event(key, events, rounds)
                 alerts = [events.assign_version(draft, now, issuer_id, records) for draft in drafts]
+        self._linker.send_request()
         # Each aggregator sends a version that enters the event table to its whole cell.
         is_relayed = not all(self._events.is_too_old(alert, False, now) for alert in alerts)
         self._step_time = self._clock.monotonic + (PACED_MERGE_INTERVAL_S if is_relayed else _STEP_INTERVAL_S)
@@ -105,10 +120,27 @@ class ArchiveMerger:
         for group in group_duplicates(connected):
             if may_be_forged(group, self._clock.wall):
                 self._deferred.add(key)
-            elif drafts := merge_group(group, is_emergency=False):
+            elif not self._add_to_batch(group) and (drafts := merge_group(group, is_emergency=False)):
                 return drafts[:PACED_VERSION_COUNT]
         self._queue.remove(key)
         return []
+
+    def _add_to_batch(self, group: Sequence[KnownEvent]) -> bool:
+        """Return whether a batch links `group`, or will. The event table spreads only whole versions."""
+        links, cutoff_time = self._events.archive.links, self._clock.wall - _BATCH_AGE_S_MIN
+        event_ids = {event.alert.event_id for event in group}
+        linked_ids = {event_id: set(links.get_group(event_id)) for event_id in event_ids}
+        event_ids.update(*linked_ids.values())
+        if (
+            len(event_ids) > LINKED_EVENT_COUNT_MAX + 1
+            or max(map(get_event_time, event_ids)) > cutoff_time
+            or any(event_id in event_ids for event_id, _ in self._events.versions)
+            or not all(can_link(event.alert, cutoff_time) for event in group)
+        ):
+            return False
+        if any(known_ids != event_ids for known_ids in linked_ids.values()):
+            self._linker.add_group(tuple(sorted(event_ids)))
+        return True
 
     def _queue_changed_events(self) -> None:
         events = self._events
@@ -130,11 +162,8 @@ class ArchiveMerger:
 
     def _load_nearby_events(self, onset_time: float) -> KnownEvents:
         """Return the events that can be the quake of `onset_time`, or none if none is archived."""
-        entries = [
-            record.decode_entry()
-            for record in self._events.archive
-            if abs(record.onset_time - onset_time) <= ONSET_INTERVAL_S_MAX
-        ]
+        interval = onset_time - ONSET_INTERVAL_S_MAX, onset_time + ONSET_INTERVAL_S_MAX
+        entries = [record.decode_entry() for record in self._events.archive.list_records_between(*interval)]
         if entries:
             entries += [
                 entry

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.consensus.archive_merger import ArchiveMerger
+from quakemesh.mesh.consensus.batch_linker import BatchLinker
 from quakemesh.mesh.consensus.core.acceptor import Acceptor
 from quakemesh.mesh.consensus.core.leader import Leader
 from quakemesh.mesh.consensus.core.outputs import CastVote, Output, VoteRequest
@@ -38,6 +39,8 @@ from quakemesh.protocol.messages import (
     Accepted,
     Lead,
     LeaderRequest,
+    LinkRequest,
+    LinkVote,
     Prepare,
     Promise,
     Reconfiguration,
@@ -82,7 +85,8 @@ class Driver:
         self._witnesses = witnesses
         self._replica = Replica(member.node_index, Acceptor(boot_id, member.chain.current))
         self._election = Election(self._replica, clock, channel, detector, quorum, phase, routes)
-        self._merger = ArchiveMerger(member, clock, channel, events)
+        self._linker = BatchLinker(member, clock, channel, detector.health, events)
+        self._merger = ArchiveMerger(member, clock, channel, events, self._linker)
         self._filter = RequestFilter(
             self._replica, self._election, planner, self._merger, clock, quorum, routes
         )
@@ -146,6 +150,12 @@ class Driver:
                     self._execute_outputs(self._replica.handle_promise(sender, promise))
             case ReconfigurationAccepted() if reply.ballot == leader.ballot and leader.reconfiguration_round:
                 self._tally.add_votes(leader.reconfiguration_round, (reply.vote,))
+
+    def handle_link_message(self, sender: int, message: LinkRequest | LinkVote) -> None:
+        if isinstance(message, LinkVote):
+            self._linker.handle_vote(sender, message)
+        elif sender == self.leader_index and {sender, self._member.node_index} <= set(message.epoch.members):
+            self._linker.handle_request(sender, message)
 
     def handle_resignation(self, sender: int, resignation: Resignation) -> None:
         self._election.handle_resignation(sender, resignation.ballot)

@@ -29,6 +29,8 @@ from quakemesh.protocol.messages import (
     Heartbeat,
     Inventory,
     LeaderRequest,
+    LinkRequest,
+    LinkVote,
     Promise,
     Proposal,
     ReconfigurationAccepted,
@@ -141,6 +143,8 @@ class CommitteeMember(RoleMachine):
                 self._review_timer.start(self._detector.health.timeout_s + _BUSY_INTERVAL_S)
             case Resignation():
                 self._driver.handle_resignation(sender, message)
+            case LinkRequest() | LinkVote():
+                self._driver.handle_link_message(sender, message)
             case Endorsement():
                 if reconfiguration := self._endorsements.add_endorsement(message):
                     self._driver.propose_reconfiguration(reconfiguration)

@@ -13,7 +13,8 @@ from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.local_member import LocalMember
-from quakemesh.protocol.alerts import COMMITTEE_SIZE, Alert, Certificate, Epoch, EpochChange, Vote
+from quakemesh.protocol.alerts import COMMITTEE_SIZE, Certificate, EpochChange, Vote
+from quakemesh.protocol.epoch_keys import build_key_ids
 from quakemesh.protocol.messages import (
     Accept,
     Accepted,
@@ -22,7 +23,7 @@ from quakemesh.protocol.messages import (
     ReconfigurationAccepted,
     Role,
 )
-from quakemesh.protocol.votes import sign_vote, verify_vote
+from quakemesh.protocol.votes import SignedValue, sign_vote, verify_vote
 from quakemesh.seismology.tracking.events import is_same_quake
 
 _REQUEST_COUNT_MAX = 64
@@ -59,7 +60,7 @@ class Tally:
         return [member for member in request.epoch.members if member not in votes]
 
     def sign_request(self, request: VoteRequest) -> Vote:
-        member, value = self._member, _get_value(request)
+        member, value = self._member, self._get_value(request)
         return _sign_vote_cached(member.key, member.node_index, request.epoch, request.ballot, value)
 
     def cast_vote(self, request: VoteRequest) -> None:
@@ -78,7 +79,9 @@ class Tally:
         known_votes = self._get_votes(request)
         for vote in votes:
             if vote.node_index not in known_votes:
-                verify_vote(self._member.roster, vote, request.epoch, request.ballot, _get_value(request))
+                verify_vote(
+                    self._member.roster, vote, request.epoch, request.ballot, self._get_value(request)
+                )
                 known_votes[vote.node_index] = vote
         return self._announce_decision(request)
 
@@ -146,10 +149,14 @@ class Tally:
                 *roster.gateway_indexes,
                 *roster.topology.witnesses,
             )
-            update = EpochUpdate((EpochChange(successor, request.ballot, votes),))
+            update = EpochUpdate(
+                (EpochChange(successor, request.ballot, votes, build_key_ids(roster, successor)),)
+            )
             self._channel.broadcast(dict.fromkeys(peers), EpochUpdate, update)
         return True
 
-
-def _get_value(request: VoteRequest) -> Alert | Epoch:
-    return request.alert if isinstance(request, Accept) else request.reconfiguration.successor
+    def _get_value(self, request: VoteRequest) -> SignedValue:
+        if isinstance(request, Accept):
+            return request.alert
+        successor = request.reconfiguration.successor
+        return successor, build_key_ids(self._member.roster, successor)

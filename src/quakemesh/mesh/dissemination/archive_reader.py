@@ -5,6 +5,7 @@ skip nothing. One query is outstanding at a time, so a slow link builds no queue
 No message is acknowledged, because a busy source must not become a suspect and lose its roles.
 """
 
+import math
 from dataclasses import dataclass
 from itertools import islice
 
@@ -24,11 +25,12 @@ from quakemesh.protocol.messages import (
     InventoryEntry,
 )
 
-# Keeps the answers within the rate limit of a link, and lets reordered ones arrive.
-_QUERY_DELAY_S = 0.04
+# The time that a query takes at least for each answer, of which a link accepts 200 a second.
+_ANSWER_INTERVAL_S = 0.008
+_REORDERING_S = 0.01
+_YIELD_S = 2.0
 _SOURCE_COUNT_MAX = 256
-# Most sources hold the same certificates, so a turn begins with pages that have nothing new.
-_TURN_QUERY_COUNT = 64
+_TURN_QUERY_COUNT = 128
 
 
 @dataclass(slots=True)
@@ -43,6 +45,8 @@ class _Cursor:
     is_poll_due: bool = False
     attempt_count: int = 0
     """The queries since the last progress."""
+    has_news: bool = False
+    """The latest page listed something that this member lacked."""
 
     @property
     def needs_query(self) -> bool:
@@ -61,14 +65,18 @@ class ArchiveReader:
         events: EventTable,
     ) -> None:
         self._member = member
+        self._clock = scheduler.clock
         self._channel = channel
         self._health = health
         self._events = events
         self._cursors: LRUCache[int, _Cursor] = LRUCache(_SOURCE_COUNT_MAX)
+        self.needs_bases = False
+        """This gateway has links of events that it lacks, and its subscribers may have those."""
         self._lists_all = self._is_in_committee
         self._failed_ancestor_count = 0
         self._source: int | None = None
         self._query_count = 0
+        self._next_query_time = self._resumption_time = -math.inf
         self._is_answer_awaited = False
         self._query_timer = scheduler.create_timer(self._send_query)
 
@@ -89,6 +97,11 @@ class ArchiveReader:
             self._channel.send(peer, ArchiveQuery((), cursor.archive_id, cursor.sequence, self._lists_all))
         self._query_timer.start()
 
+    def yield_to_leader(self) -> None:
+        """While the leader is linking what it reads, the other members leave their sources' uplinks to it."""
+        if self._is_in_committee:
+            self._resumption_time = self._clock.monotonic + _YIELD_S
+
     def handle_message(self, sender: int, message: ArchiveNotice | ArchivePage) -> None:
         if not self._is_in_committee:
             if sender not in (ancestors := self._list_ancestors()):
@@ -103,9 +116,12 @@ class ArchiveReader:
             cursor.is_poll_due = False
             if message.end_sequence > cursor.end_sequence:
                 cursor.end_sequence, cursor.missing_items = message.end_sequence, message.items
+                cursor.attempt_count = 0
+                self._advance_cursor(cursor)
+                cursor.has_news = bool(cursor.missing_items)
             self._is_answer_awaited &= sender != self._source
         if not self._is_answer_awaited:
-            self._query_timer.start(_QUERY_DELAY_S)
+            self._query_timer.start(max(_REORDERING_S, self._next_query_time - self._clock.monotonic))
 
     def _list_ancestors(self) -> list[int]:
         """Return the ancestors that have failed, and then the one to read."""
@@ -123,7 +139,10 @@ class ArchiveReader:
             cursor.sequence, cursor.missing_items, cursor.attempt_count = sequence, missing_items, 0
 
     def _select_notifier(self) -> int | None:
-        """Sources take turns, so none can starve the others. A turn also ends without progress."""
+        """Sources take turns, so none can starve the others.
+
+        Most hold the same certificates, so a turn also ends with a page that has nothing new.
+        """
         for cursor in self._cursors.values():
             self._advance_cursor(cursor)
         attempt_counts = {
@@ -132,8 +151,10 @@ class ArchiveReader:
             if cursor.needs_query and cursor.attempt_count < ATTEMPT_COUNT
         }
         previous = self._member.node_index if self._source is None else self._source
-        if attempt_counts.get(previous) == 0 and self._query_count % _TURN_QUERY_COUNT:
+        is_productive = previous in attempt_counts and self._cursors[previous].has_news
+        if is_productive and self._query_count < _TURN_QUERY_COUNT:
             return previous
+        self._query_count = 0
         return min(attempt_counts, key=lambda peer: (peer <= previous, peer), default=None)
 
     def _select_ancestor(self) -> int | None:
@@ -152,8 +173,11 @@ class ArchiveReader:
         return ancestor
 
     def _send_query(self) -> None:
-        if self._lists_all != self._is_in_committee:
-            self._lists_all = self._is_in_committee
+        if self._clock.monotonic < self._resumption_time:
+            self._query_timer.start(self._resumption_time - self._clock.monotonic + _REORDERING_S)
+            return
+        if self._lists_all != (self._is_in_committee or self.needs_bases):
+            self._lists_all = not self._lists_all
             self._cursors.update({peer: _Cursor(is_poll_due=True) for peer in self._cursors})
         self._source = source = self._select_notifier() if self._is_in_committee else self._select_ancestor()
         self._is_answer_awaited = source is not None
@@ -165,4 +189,5 @@ class ArchiveReader:
             self._channel.send(
                 source, ArchiveQuery(event_ids, cursor.archive_id, cursor.sequence, self._lists_all)
             )
+            self._next_query_time = self._clock.monotonic + (len(event_ids) + 1) * _ANSWER_INTERVAL_S
             self._query_timer.start(self._health.timeout_s)

@@ -1,5 +1,6 @@
 """Serves the archive: every certificate to the committee, and the merges to any other member."""
 
+import heapq
 from collections.abc import Iterable
 from functools import cached_property
 from itertools import islice
@@ -16,6 +17,7 @@ from quakemesh.protocol.messages import (
     ArchiveNotice,
     ArchivePage,
     ArchiveQuery,
+    LinkAnnouncement,
     Role,
 )
 
@@ -24,6 +26,8 @@ POLL_INTERVAL_S = 10.0
 _NOTICE_INTERVAL_S = 0.2
 _NOTICE_COUNT = 3
 _READER_COUNT_MAX = 64
+# Several readers must neither delay an alert, nor time out and ask again.
+_QUEUE_S_MAX = 0.1
 
 
 class ArchiveServer:
@@ -46,9 +50,13 @@ class ArchiveServer:
 
     def handle_query(self, sender: int, query: ArchiveQuery) -> None:
         for event_id in query.event_ids:
+            if (record := self._events.archive.links.get_record(event_id)) is not None:
+                self._channel.send(sender, LinkAnnouncement(record.certificate))
             for entry in self._events.list_entries(event_id):
                 announcement = Announcement(Role.MEMBER, entry.certificate, is_archived=True)
                 self._channel.send(sender, announcement)
+            if self._channel.uplink.total_queue_s > _QUEUE_S_MAX:
+                break
         if query.event_ids:
             page = ArchivePage(self._archive_id, self._events.archive.last_sequence, 0, ())
         else:
@@ -71,7 +79,11 @@ class ArchiveServer:
             self._send_notices(member.chain.current.members)
 
     def _notify_readers(self) -> None:
-        self._send_notices(self._readers)
+        member, peers = self._member, list(self._readers)
+        if member.node_index in member.chain.current.members and any(self._events.archive.links):
+            # A gateway that has restarted has no archive, and so does not poll.
+            peers += member.roster.gateway_indexes
+        self._send_notices(dict.fromkeys(peers))
         self._remaining_notice_count -= 1
         if self._remaining_notice_count:
             self._notice_timer.start(_NOTICE_INTERVAL_S)
@@ -83,12 +95,13 @@ class ArchiveServer:
 
     def _build_page(self, sequence: int, lists_all: bool) -> ArchivePage:
         archive = self._events.archive
-        listed = (
-            record
+        versions = (
+            (record.sequence, record.item)
             for record in archive
             if record.sequence > sequence and (lists_all or (record.is_trusted and record.has_links))
         )
-        records = list(islice(listed, ARCHIVE_PAGE_SIZE))
-        end_sequence = records[-1].sequence if len(records) == ARCHIVE_PAGE_SIZE else archive.last_sequence
-        items = tuple(record.item for record in records)
+        batches = ((record.sequence, record.item) for record in archive.links if record.sequence > sequence)
+        records = list(islice(heapq.merge(versions, batches), ARCHIVE_PAGE_SIZE))
+        end_sequence = records[-1][0] if len(records) == ARCHIVE_PAGE_SIZE else archive.last_sequence
+        items = tuple(item for _, item in records)
         return ArchivePage(self._archive_id, archive.last_sequence, end_sequence, items)

@@ -104,16 +104,17 @@ class Deliverer:
         if deadline < self._clock.monotonic + CLOCK_TOLERANCE_S and not self.has_delivered(alert.event_id):
             # The picks may be older than these clocks say.
             deadline -= CLOCK_TOLERANCE_S
-        version = AlertVersion(entry.certificate, deadline, is_released(self._member.roster, alert))
+        certificate = self._events.archive.links.apply_links(entry.certificate)
+        version = AlertVersion(certificate, deadline, is_released(self._member.roster, alert))
         entry.warning_id = self._report_version(version)
         # The cited nodes keep a copy too, so that the alert outlives the loss of its whole committee.
         # An order has no signer in the mesh, and may follow the loss of the committee.
         is_relayed_order = entry.certificate.is_order and self._member.has_upper_role
         if is_relayed_order or self._member.node_index in (
-            *entry.certificate.epoch.members,
+            *(member for epoch in certificate.epochs for member in epoch.members),
             *(pick.node_index for pick in alert.evidence),
         ):
-            self._effects.pending.certificates_to_upload.append(entry.certificate)
+            self._effects.pending.certificates_to_upload.append(certificate)
 
     def _report_version(self, version: AlertVersion) -> str | None:
         """Return the `warning_id` under which this or an earlier version of its event was delivered."""

@@ -1,14 +1,16 @@
 """The certificates for which the event table has no room, kept so that late duplicates can be merged."""
 
 import heapq
+from bisect import bisect_left, insort
 from collections.abc import Callable, Iterator
 from itertools import islice
 from typing import NamedTuple
 
 import msgspec
 
+from quakemesh.mesh.dissemination.link_table import LinkTable
 from quakemesh.mesh.dissemination.table_entry import TableEntry
-from quakemesh.protocol.alerts import Certificate
+from quakemesh.protocol.alerts import Certificate, LinkCertificate
 from quakemesh.protocol.messages import ARCHIVE_PAGE_SIZE, InventoryEntry
 from quakemesh.seismology.tracking.solutions import get_onset
 from quakemesh.warning.tables import APPLIED_EVENT_COUNT_MAX, LINKED_EVENT_SIZE
@@ -43,6 +45,8 @@ class EventArchive:
         # Keyed by `is_trusted`: anybody can sign an untrusted certificate, and must not evict a trusted one.
         self._records: dict[bool, dict[str, ArchiveRecord]] = {True: {}, False: {}}
         self._sizes = {True: 0.0, False: 0.0}
+        self._onsets: list[tuple[float, str, bool]] = []
+        self.links = LinkTable(2 * APPLIED_EVENT_COUNT_MAX)
         self.last_sequence = 0
         self.on_added: Callable[[], None] = lambda: None
 
@@ -53,8 +57,12 @@ class EventArchive:
     def list_records(self, event_id: str) -> list[ArchiveRecord]:
         return [records[event_id] for records in self._records.values() if event_id in records]
 
+    def list_records_between(self, start_time: float, end_time: float) -> list[ArchiveRecord]:
+        start, end = (bisect_left(self._onsets, (onset_time,)) for onset_time in (start_time, end_time))
+        return [self._records[is_trusted][event_id] for _, event_id, is_trusted in self._onsets[start:end]]
+
     def is_missing(self, item: InventoryEntry) -> bool:
-        return not any(
+        return item.event_id not in self.links and not any(
             record.item.version >= item.version
             and (record.is_trusted or item.is_emergency or not record.item.is_emergency)
             for record in self.list_records(item.event_id)
@@ -85,12 +93,18 @@ class EventArchive:
             msgspec.msgpack.encode(entry.certificate),
         )
         self._sizes[entry.is_trusted] += record.size
+        insort(self._onsets, (record.onset_time, alert.event_id, entry.is_trusted))
         while self._sizes[entry.is_trusted] > APPLIED_EVENT_COUNT_MAX:
             # Merges arrive in any order. The last page stays, so that its reader can pass it.
             candidate_count = max(1, len(records) - ARCHIVE_PAGE_SIZE) if entry.is_trusted else 1
             self._remove_record(
                 min(islice(records.values(), candidate_count), key=lambda other: other.onset_time)
             )
+        self.on_added()
+
+    def add_links(self, certificate: LinkCertificate) -> None:
+        self.last_sequence += 1
+        self.links.add_certificate(self.last_sequence, certificate)
         self.on_added()
 
     def remove_superseded_entries(self, successor: TableEntry) -> None:
@@ -102,3 +116,6 @@ class EventArchive:
     def _remove_record(self, record: ArchiveRecord) -> None:
         del self._records[record.is_trusted][record.item.event_id]
         self._sizes[record.is_trusted] -= record.size
+        del self._onsets[
+            bisect_left(self._onsets, (record.onset_time, record.item.event_id, record.is_trusted))
+        ]

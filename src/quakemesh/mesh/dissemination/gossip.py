@@ -16,6 +16,7 @@ from quakemesh.mesh.dissemination.deliverer import Deliverer
 from quakemesh.mesh.dissemination.emergency_trust import EmergencyTrust
 from quakemesh.mesh.dissemination.event_table import EventTable, is_superseded
 from quakemesh.mesh.dissemination.fork_resolver import ForkResolver
+from quakemesh.mesh.dissemination.link_receiver import LinkReceiver
 from quakemesh.mesh.dissemination.relay import Relay
 from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.dissemination.table_entry import TableEntry
@@ -31,6 +32,7 @@ from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.alerts import Alert, Certificate, Epoch, EpochChange, has_regular_majority
 from quakemesh.protocol.certificates import UnknownEpochError, has_authority, verify_certificate
 from quakemesh.protocol.epoch_chain import UnknownPredecessorError
+from quakemesh.protocol.links import remove_links
 from quakemesh.protocol.messages import (
     Accepted,
     Announcement,
@@ -42,6 +44,7 @@ from quakemesh.protocol.messages import (
     GossipMessage,
     Heartbeat,
     Inventory,
+    LinkAnnouncement,
     Role,
     TrustNotice,
 )
@@ -99,6 +102,9 @@ class Gossip:
         )
         self._archive_server = ArchiveServer(member, scheduler, channel, events)
         self._archive_reader = ArchiveReader(member, scheduler, channel, detector.health, events)
+        self._links = LinkReceiver(
+            member, self._clock, events, self._deliverer, self._repair, self._archive_reader
+        )
         self._archive_timer = scheduler.create_timer(self._synchronize_archive)
         events.archive.on_added = self._handle_record_archived
         self._fork_resolver = ForkResolver(
@@ -134,6 +140,8 @@ class Gossip:
                 self._archive_timer.start_throttled(POLL_INTERVAL_S)
             case ArchiveNotice() | ArchivePage():
                 self._archive_reader.handle_message(sender, message)
+            case LinkAnnouncement():
+                self._links.handle_certificate(sender, message.certificate)
             case Inventory():
                 self._repair.handle_inventory(sender, message)
             case EpochUpdate():
@@ -165,7 +173,7 @@ class Gossip:
         One that a slow clock dates in the future waits until that is corrected.
         """
         self.restore_versions(certificates)
-        pending = list(certificates)
+        pending = list(map(remove_links, certificates))
 
         def announce_certificate() -> None:
             if certificate := next((item for item in pending if not self._is_in_future(item.alert)), None):
@@ -289,6 +297,7 @@ class Gossip:
             if is_trusted and is_authorized and is_needed:
                 self._deliverer.emit_delivery(entry)
             self._events.archive.add_entry(entry)
+            self._links.deliver_links(alert.event_id)
 
     def _add_recent_certificate(
         self, sender: int, announcement: Announcement, is_trusted: bool, deadline: float
