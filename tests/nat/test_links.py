@@ -9,9 +9,17 @@ import pytest
 from quakemesh.mesh.clock import Clock, Instant
 from quakemesh.mesh.transport.links import Links
 from quakemesh.protocol import frames, wire
-from quakemesh.protocol.messages import Ping
+from quakemesh.protocol.messages import Announcement, Ping, Poll, Role
 from quakemesh.protocol.relay_assignment import RelayAssignment
-from support.protocol.signing import build_member, derive_key, derive_link_key, encode_datagram, sign_roster
+from support.protocol.signing import (
+    build_alert,
+    build_member,
+    derive_key,
+    derive_link_key,
+    encode_datagram,
+    sign_certificate,
+    sign_roster,
+)
 
 MEMBER_COUNT = 8
 SENDER, TARGET, OTHER, REVOKED = 0, 1, 2, 3
@@ -24,6 +32,7 @@ ROSTER = sign_roster(
 RELAYS = RelayAssignment(ROSTER).select_relays(TARGET)
 RELAY = RELAYS[0]
 OUTSIDER_ADDRESS = ("127.0.0.9", 9)
+ANNOUNCEMENT = Announcement(Role.MEMBER, sign_certificate(build_alert()))
 PING_DATAGRAM = encode_datagram(SENDER, TARGET, Ping())
 
 
@@ -113,11 +122,44 @@ def test_busy_sender_takes_one_path_at_a_time_and_tries_them_all(members):
 @pytest.mark.parametrize(
     ("is_busy", "is_redundant", "expected_count"), [(True, True, 0), (True, False, 1), (False, True, 1)]
 )
-def test_busy_relay_drops_only_redundant_copies(members, is_busy, is_redundant, expected_count):
+def test_busy_relay_drops_redundant_copies(members, is_busy, is_redundant, expected_count):
     if is_busy:
         fill_uplink(members, RELAY)
     request = frames.RelayRequest(TARGET, PING_DATAGRAM, False, is_redundant)
     assert len(members.receive_frame(SENDER, RELAY, request)) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("message", "needs_ack", "expected_count"),
+    [(Ping(), True, 1), (ANNOUNCEMENT, False, 1), (ANNOUNCEMENT, True, 5), (Poll(), True, 5)],
+    ids=["probe", "refinement", "urgent version", "poll"],
+)
+def test_full_relay_limits_the_probes_and_refinements_of_each_sender(
+    members, message, needs_ack, expected_count
+):
+    fill_uplink(members, RELAY)
+    for sender in (SENDER, OTHER) * 5:
+        members.links[sender].send_message(TARGET, message, needs_ack, via=RELAY)
+    assert Counter(sender for sender, *_ in members.deliver_all()) == dict.fromkeys(
+        (SENDER, OTHER), expected_count
+    )
+
+
+def test_receiver_of_a_relayed_message_tries_the_known_address_before_it_sends_an_offer(members):
+    def list_responses(counter):
+        key, header = (
+            derive_link_key(derive_key(SENDER), derive_key(TARGET)),
+            wire.Header(SENDER, counter, False),
+        )
+        frame = frames.RelayedDatagram(wire.encode_datagram(key, header, Ping()), False)
+        payload = members.links[RELAY].table.encode_frame(members.links[RELAY].table.links[TARGET], frame)
+        members.links[TARGET].receive_datagram(payload, ROSTER.get_address(RELAY))
+        return [(datagram.peer, datagram.message_type) for datagram in members.take_outbox(TARGET)]
+
+    assert list_responses(1) == [(SENDER, "PathChallenge")]
+    assert list_responses(2) == []
+    members.advance_clock(1)
+    assert list_responses(3) == [(RELAY, "RelayRequest")]
 
 
 def test_explicit_relay_works_between_reachable_members_and_changes_no_path():
@@ -186,7 +228,7 @@ def test_relay_stops_forwarding_to_a_client_that_has_fallen_silent(members):
 
 def test_flood_through_a_relay_exhausts_only_the_limits_of_its_sender(members):
     for _ in range(3000):
-        members.links[SENDER].send_message(TARGET, Ping(), needs_ack=False, via=RELAY)
+        members.links[SENDER].send_message(TARGET, Poll(), needs_ack=False, via=RELAY)
     members.links[OTHER].send_message(TARGET, Ping(), needs_ack=False, via=RELAY)
     assert Counter(members.deliver_all()) == {(SENDER, TARGET, RELAY): 600, (OTHER, TARGET, RELAY): 1}
     assert members.counters["sent.RelayedDatagram"] == 1501

@@ -33,6 +33,12 @@ def test_relays_of_a_city_are_not_gateways_and_outlive_the_cell_and_its_aggregat
         assert set(relays).isdisjoint(roster.gateway_indexes)
 
 
+def test_small_network_has_two_gateways_and_two_homes_as_relays():
+    roster = build_city_roster(400, 0.1)
+    for relays in map(RelayAssignment(roster).select_relays, range(400)):
+        assert [relay in roster.gateway_indexes for relay in relays] == [True, True, False, False]
+
+
 def test_revocation_of_a_relay_leaves_its_clients_their_other_relays():
     before = list_relays(build_city_roster(NODE_COUNT, 0.3))
     revoked = before[0][1]

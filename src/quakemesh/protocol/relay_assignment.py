@@ -1,7 +1,7 @@
 """The relays through which each node can be reached: a pure function of the roster.
 
 A node keeps a path open to its relays, and a sender computes the same list, so a first datagram needs no
-lookup. The nodes of a cell share their relays, so addressing a whole cell needs only three more link keys.
+lookup. The nodes of a cell share their relays, so addressing a whole cell needs few more link keys.
 """
 
 from functools import lru_cache
@@ -16,10 +16,12 @@ RELAY_COUNT = 3
 
 _CELLS_PER_RELAY = 4
 """The mean number of other cells for which a node is eligible, however few nodes are reachable."""
+_GATEWAY_COUNT = 2
 _GATEWAY_CLIENT_COUNT_MAX = 1024
-"""Up to this size a gateway is each cell's first relay, which spares the uplinks of the homes.
+"""Up to this size two gateways are each cell's first relays. Either spares the homes' uplinks on its side
+of a partition.
 
-In a larger network it is a relay only for cells that would otherwise have one or none.
+In a larger network a gateway is a relay only for cells that would otherwise have one or none.
 """
 
 
@@ -41,7 +43,8 @@ class RelayAssignment:
     def select_fallback_relays(self, node_index: int) -> tuple[int, ...]:
         """Return at most two gateways, which find a node after all its relays have failed or moved."""
         gateways = self._roster.gateway_indexes if self.needs_relays(node_index) else []
-        return tuple(gateways[(node_index + offset) % len(gateways)] for offset in range(len(gateways[:2])))
+        offsets = range(min(len(gateways), _GATEWAY_COUNT))
+        return tuple(gateways[(node_index + offset) % len(gateways)] for offset in offsets)
 
     def _compute_cell_relays(self, cell: int) -> tuple[int, ...]:
         """One relay in the cell survives a partition with it. The others survive its local power cut."""
@@ -60,7 +63,8 @@ class RelayAssignment:
         inside = sorted(self._shuffle_reachable(members, seed), key=aggregators.__contains__)
         gateways = self._shuffle_reachable(np.array(roster.gateway_indexes, dtype=np.int64), seed)
         if len(roster.sensor_indexes) <= _GATEWAY_CLIENT_COUNT_MAX:
-            return tuple((gateways[:1] + inside[:1] + outside + gateways[1:] + inside[1:])[:RELAY_COUNT])
+            homes = (inside[:1] + outside + inside[1:])[: RELAY_COUNT - bool(gateways)]
+            return tuple(gateways[:_GATEWAY_COUNT] + homes)
         nodes = inside[:1] + outside + inside[1:]
         return tuple((nodes if len(nodes) > 1 else nodes + gateways[:1])[:RELAY_COUNT])
 

@@ -13,7 +13,6 @@ from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.mesh.transport.uplink import IDLE_QUEUE_S_MAX
 from quakemesh.protocol.messages import Role
 from quakemesh.protocol.topology import REPLICA_COUNT
 
@@ -87,7 +86,7 @@ class AbsentReceivers:
         uplink = self._channel.uplink
         if self._detector.connectivity.is_isolated or self._detector.health.is_congested:
             self._waiting_members.clear()
-        while self._waiting_members and uplink.total_queue_s <= IDLE_QUEUE_S_MAX:
+        while self._waiting_members and uplink.is_idle:
             self._send_digests([self._waiting_members.popleft()])
         if self._waiting_members:
             self._sweep_timer.start(uplink.total_queue_s)

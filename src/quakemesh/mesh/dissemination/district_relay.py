@@ -14,7 +14,6 @@ from quakemesh.mesh.liveness.local_health import LocalHealth
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.mesh.transport.uplink import IDLE_QUEUE_S_MAX
 from quakemesh.protocol.messages import Role
 
 _WAITING_COUNT_MAX = 512
@@ -57,7 +56,7 @@ class DistrictRelay:
             return
         cells = self._member.roster.topology.district_cells[district]
         position = self._routes.get_district_route(district).get_own_position()
-        while self._waiting_entries and uplink.total_queue_s <= IDLE_QUEUE_S_MAX:
+        while self._waiting_entries and uplink.is_idle:
             key = _, _, cell = next(iter(self._waiting_entries))
             entry = self._waiting_entries.pop(key)
             # A new roster may have renumbered the cells.

@@ -11,7 +11,7 @@ from quakemesh.mesh.liveness.local_health import ATTEMPT_COUNT, TIMEOUT_S_MIN
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.mesh.transport.links import PEER_COUNT_MAX, Links
-from quakemesh.mesh.transport.uplink import Burst
+from quakemesh.mesh.transport.uplink import IDLE_QUEUE_S_MAX, Burst
 from quakemesh.protocol.epoch_chain import EpochId, compute_epoch_id
 from quakemesh.protocol.messages import Ack, Announcement, Heartbeat, Message, Ping, Proposal, Role, Summary
 from quakemesh.protocol.roster import Address
@@ -126,8 +126,10 @@ class Channel:
         self.send_reliably(peer, Ping, _PING)
 
     def send_indirect_probe(self, peer: int, relay: int) -> None:
-        now = self._clock.monotonic
-        self._send_datagram(peer, self._get_path(peer), _Transmission(Ping, _PING, now, now), relay)
+        """Where relays also carry the traffic of homes behind NAT, the probe takes only idle uplinks."""
+        now, is_redundant = self._clock.monotonic, self._links.table.relay_assignment.is_needed
+        probe = _Transmission(Ping, _PING, now, now)
+        self._send_datagram(peer, self._get_path(peer), probe, relay, is_redundant)
 
     def get_departure_time(self) -> float:
         """Return when the queues on slow uplinks will have passed a request of now, or its answer."""
@@ -234,7 +236,8 @@ class Channel:
 
     def _needs_probe_first(self, peer: int, message: Message, attempt: int) -> bool:
         """In a partition, long messages for unreachable peers would fill a slow uplink."""
-        if self.uplink.is_idle or not isinstance(message, (Announcement, Proposal, Summary)):
+        is_long = isinstance(message, (Announcement, Proposal, Summary))
+        if not is_long or self.uplink.queue_s <= IDLE_QUEUE_S_MAX:
             return False
         if attempt == 1 and isinstance(message, Announcement) and message.role is Role.MEMBER:
             # A member that can receive but not send is still warned.
@@ -366,7 +369,9 @@ class Channel:
         )
 
         def send_probe() -> None:
-            if not detector.has_answered_since(peer, miss_time):
+            # A busy uplink omits them, except where a wrong suspicion would replace the committee.
+            is_affordable = self.uplink.is_idle or peer in self._member.chain.current.members
+            if is_affordable and not detector.has_answered_since(peer, miss_time):
                 now = self._clock.monotonic
                 self._send_datagram(peer, path, _Transmission(Ping, _PING, now, now), path.relay)
 

@@ -17,6 +17,7 @@ from quakemesh.mesh.transport.path_validator import PathValidator
 from quakemesh.mesh.transport.token_bucket import TokenBucket
 from quakemesh.protocol import wire
 from quakemesh.protocol.frames import RelayedDatagram, RelayRequest
+from quakemesh.protocol.messages import Announcement, Heartbeat, Ping
 
 SENDER_BURST = 1500.0
 
@@ -27,6 +28,16 @@ _SENDER_COUNT_MAX = 1024
 _REGISTRATION_LIFETIME_S = 4 * PATH_LIFETIME_S
 _QUEUED_COUNT_MAX = 256
 _QUEUED_AGE_S_MAX = 1.0
+# A probe that waits longer is missed anyway.
+_EXPENDABLE_QUEUE_S_MAX = 0.25
+# A relayed frame, which has no tag, is an address offer.
+_EXPENDABLE_TAGS = (None, Ping.__struct_config__.tag, Heartbeat.__struct_config__.tag)
+
+
+def _is_expendable(payload: bytes, header: wire.Header) -> bool:
+    """A certificate that can start an alarm is sent at least once with a request for acknowledgement."""
+    tag = wire.peek_message_tag(payload)
+    return tag in _EXPENDABLE_TAGS or (tag == Announcement.__struct_config__.tag and not header.needs_ack)
 
 
 class _QueuedFrame(NamedTuple):
@@ -41,6 +52,7 @@ class DatagramRelay:
         self._validator = validator
         self._total_bucket = TokenBucket(_TOTAL_RATE_PER_S, _TOTAL_BURST)
         self._sender_buckets: LRUCache[int, TokenBucket] = LRUCache(_SENDER_COUNT_MAX)
+        self._admission_times: LRUCache[int, float] = LRUCache(_SENDER_COUNT_MAX)
         self._queue: deque[_QueuedFrame] = deque(maxlen=_QUEUED_COUNT_MAX)
 
     def send_request(self, request: RelayRequest, relays: Iterable[int]) -> None:
@@ -58,9 +70,10 @@ class DatagramRelay:
 
     def handle_request(self, sender: Link, request: RelayRequest) -> None:
         table, now = self._table, self._table.clock.monotonic
-        if wire.decode_header(request.payload).sender != sender.peer:
+        header = wire.decode_header(request.payload)
+        if header.sender != sender.peer:
             raise VerificationError(f"member {sender.peer} asked to relay the datagram of another member")
-        if request.is_redundant and not table.uplink.is_idle:
+        if not self._admit_request(request, header):
             table.counters["dropped.congested"] += 1
             return
         bucket = self._sender_buckets.get(sender.peer)
@@ -89,6 +102,18 @@ class DatagramRelay:
             for queued in [queued for queued in self._queue if queued.target == link.peer]:
                 self._queue.remove(queued)
                 self._table.send_frame(link, queued.frame, link.address)
+
+    def _admit_request(self, request: RelayRequest, header: wire.Header) -> bool:
+        """A full uplink still takes a few probes of each sender, so one sender cannot block the others."""
+        uplink, now = self._table.uplink, self._table.clock.monotonic
+        if request.is_redundant:
+            return uplink.is_idle
+        if uplink.total_queue_s <= _EXPENDABLE_QUEUE_S_MAX or not _is_expendable(request.payload, header):
+            return True
+        if now - self._admission_times.get(header.sender, -math.inf) < _EXPENDABLE_QUEUE_S_MAX:
+            return False
+        self._admission_times[header.sender] = now
+        return True
 
     def _forward_frame(self, target: Link, frame: RelayedDatagram) -> bool:
         """Return whether `frame` was sent or queued."""

@@ -23,15 +23,25 @@ class HolePuncher:
         self._validator = validator
         self._relay = relay
 
-    def start_exchange(self, link: Link, relays: Iterable[int], is_redundant: bool = False) -> bool:
-        """Send an offer through `relays`, or return False if the backoff of `link` has not expired.
-
-        `is_redundant` means that a relayed path works, so the offer yields to other traffic.
-        """
+    def start_exchange(self, link: Link, relays: Iterable[int]) -> bool:
+        """Send an offer through `relays`, or return False if the backoff of `link` has not expired."""
         if self._table.clock.monotonic < link.next_offer_time:
             return False
-        self._send_offer(link, relays, needs_reply=True, is_redundant=is_redundant)
+        self._send_offer(link, relays, needs_reply=True)
         return True
+
+    def handle_relayed_message(self, link: Link, relay: int) -> None:
+        """A first message also goes to the last known address, which opens the sender's router.
+
+        A challenge of the sender's last known address then needs no offer, and costs `relay` nothing.
+        """
+        if self._table.clock.monotonic < link.next_offer_time:
+            return
+        if link.offer_interval_s or link.address is None:
+            self._send_offer(link, [relay], needs_reply=True, is_redundant=True)
+        else:
+            self._extend_backoff(link)
+            self._validator.challenge_address(link, link.address)
 
     def handle_offer(self, link: Link, offer: AddressOffer, relay: int) -> None:
         self._validator.challenge_address(link, offer.public_address)
@@ -45,17 +55,19 @@ class HolePuncher:
         own_address = self._validator.public_address
         return address is not None and own_address is not None and address[0] == own_address[0]
 
+    def _extend_backoff(self, link: Link) -> None:
+        if (now := self._table.clock.monotonic) >= link.next_offer_time:
+            interval_s = 2 * link.offer_interval_s or _OFFER_INTERVAL_S_MIN
+            link.offer_interval_s = min(_OFFER_INTERVAL_S_MAX, interval_s)
+            link.next_offer_time = now + link.offer_interval_s
+
     def _send_offer(
         self, link: Link, relays: Iterable[int], needs_reply: bool, is_redundant: bool = False
     ) -> None:
-        now, validator = self._table.clock.monotonic, self._validator
+        validator = self._validator
         if validator.public_address is None:
             return
-        if now >= link.next_offer_time:
-            link.offer_interval_s = min(
-                _OFFER_INTERVAL_S_MAX, 2 * link.offer_interval_s or _OFFER_INTERVAL_S_MIN
-            )
-            link.next_offer_time = now + link.offer_interval_s
+        self._extend_backoff(link)
         offer = AddressOffer(validator.public_address, validator.local_address, needs_reply)
         request = RelayRequest(link.peer, self._table.encode_frame(link, offer), False, is_redundant)
         self._relay.send_request(request, dict.fromkeys(relays))

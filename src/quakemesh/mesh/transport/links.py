@@ -230,7 +230,7 @@ class Links:
     ) -> _Received | None:
         if not wire.has_frame(frame.payload):
             if not frame.is_explicit:
-                self._puncher.start_exchange(link, [relay], is_redundant=True)
+                self._puncher.handle_relayed_message(link, relay)
             return self._decode_message(link, header, frame.payload)
         offer = wire.decode_frame(frame.payload)
         if not isinstance(offer, frames.AddressOffer):

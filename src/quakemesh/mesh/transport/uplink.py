@@ -36,8 +36,8 @@ class Uplink:
 
     @property
     def is_idle(self) -> bool:
-        """Only an idle uplink carries a redundant copy, so copies cannot cause the delay that they answer."""
-        return self.queue_s <= IDLE_QUEUE_S_MAX
+        """Refinements and redundant copies take only an idle uplink, so they delay nothing that is urgent."""
+        return self.total_queue_s <= IDLE_QUEUE_S_MAX
 
     @property
     def total_queue_s(self) -> float:
