@@ -1,10 +1,12 @@
-"""Finds the members of a cell that have not acknowledged a live alert, and prompts them to request it."""
+"""Finds the members of a cell that have not acknowledged a live alert, and repeats it."""
 
 import math
 from collections.abc import Callable, Iterable
 from itertools import filterfalse
 
+from quakemesh.mesh.dissemination.announcements import announce_entry
 from quakemesh.mesh.dissemination.event_table import EventTable
+from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
@@ -30,7 +32,7 @@ class AbsentMembers:
         probes: ProbeScheduler,
         events: EventTable,
         routes: Routes,
-        has_live_alert: Callable[[], bool],
+        list_live_entries: Callable[[], list[TableEntry]],
     ) -> None:
         self._member = member
         self._clock = scheduler.clock
@@ -39,22 +41,22 @@ class AbsentMembers:
         self._probes = probes
         self._events = events
         self._routes = routes
-        self._has_live_alert = has_live_alert
+        self._list_live_entries = list_live_entries
         # In the order in which they get the next digest.
         self._absent_members: list[int] = []
         self._sent_times: dict[int, float] = {}
-        self._digest_timer = scheduler.create_timer(self._send_periodic_digests)
+        self._repetition_timer = scheduler.create_timer(self._repeat_live_entries)
 
     def expect_answers(self, members: Iterable[int]) -> None:
         """Record that `members` have been asked to acknowledge a live version."""
         sent_times = self._sent_times | dict.fromkeys(members, self._clock.monotonic)
         self._sent_times = {peer: sent_times[peer] for peer in sent_times.keys() & self._member.cell_members}
         position = self._routes.get_own_route(Role.AGGREGATOR).get_own_position()
-        self._digest_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
+        self._repetition_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
 
     def handle_suspects_changed(self) -> None:
         """Send the digest to members that have answered again, so that they request what they missed."""
-        if self._has_live_alert():
+        if self._list_live_entries():
             self._update_members(self._detector.suspects.intersection(self._member.cell_members))
         else:
             self._absent_members.clear()
@@ -81,17 +83,30 @@ class AbsentMembers:
             ] or self._member.chain.current.members
             self._probes.request_indirect_results(absent_members, relays, RESULT_AGE_S_MAX)
 
-    def _send_periodic_digests(self) -> None:
+    def _repeat_live_entries(self) -> None:
         """A node does not notice the end of a dropout, and its next heartbeat may be too late."""
-        if self._has_live_alert():
-            self._digest_timer.start(DIGEST_INTERVAL_S)
-            self._update_members(filterfalse(self._detector.is_awaited, self._member.cell_members))
-            absent = self._absent_members
-            # However many are absent, the shares of the aggregators reach each one in every interval.
-            own_share = set(self._routes.list_cell_share(rotation=0)).intersection(absent)
-            self._send_digests(sorted(own_share.union(absent[:_DIGEST_COUNT_MAX])))
-            self._probe_through_members(absent[:_DIGEST_COUNT_MAX])
-            self._absent_members = absent[_DIGEST_COUNT_MAX:] + absent[:_DIGEST_COUNT_MAX]
+        if not (entries := self._list_live_entries()):
+            return
+        self._repetition_timer.start(DIGEST_INTERVAL_S)
+        self._update_members(filterfalse(self._may_still_answer, self._member.cell_members))
+        absent = self._absent_members
+        # However many are absent, the shares of the aggregators reach each one in every interval.
+        own_share = set(self._routes.list_cell_share(rotation=0)).intersection(absent)
+        if not self._channel.uplink.is_idle:
+            self._send_digests(sorted(own_share))
+        else:
+            # On a busy host, each of the three hops of a digest's exchange can wait for seconds.
+            for entry in entries:
+                announce_entry(self._channel, sorted(own_share), Role.MEMBER, entry, needs_ack=False)
+        self._send_digests([peer for peer in absent[:_DIGEST_COUNT_MAX] if peer not in own_share])
+        self._probe_through_members(absent[:_DIGEST_COUNT_MAX])
+        self._absent_members = absent[_DIGEST_COUNT_MAX:] + absent[:_DIGEST_COUNT_MAX]
+
+    def _may_still_answer(self, member: int) -> bool:
+        """Load stretches a timeout to 10 s, within which a dropout can end."""
+        detector = self._detector
+        wait_s = min(detector.get_wait_s(member), detector.get_silence_s(member))
+        return detector.is_awaited(member) and wait_s < DIGEST_INTERVAL_S
 
     def _send_digests(self, members: list[int]) -> None:
         if members and self._member.node_index in self._routes.list_own_aggregators():

@@ -5,6 +5,7 @@ members. The thirds rotate, so a failed aggregator costs a member one refinement
 """
 
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import compress
 
@@ -23,8 +24,8 @@ from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.mesh.transport.uplink import IDLE_QUEUE_S_MAX
-from quakemesh.protocol.messages import Heartbeat, Role
+from quakemesh.protocol.alerts import EpochChange
+from quakemesh.protocol.messages import EPOCH_CHANGE_COUNT_MAX, EpochUpdate, Heartbeat, Role
 from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.protocol.versions import get_revision
 from quakemesh.seismology.alarm_coverage import AlarmCoverage
@@ -66,7 +67,7 @@ class CellRelay:
         self._urgency = UrgencyFilter(member, scheduler.clock)
         self._thresholds: dict[int, float] = {}
         self.absent_members = AbsentMembers(
-            member, scheduler, channel, detector, probes, events, routes, self._has_live_alert
+            member, scheduler, channel, detector, probes, events, routes, self._list_live_entries
         )
         self.shared_delivery = SharedDelivery(
             member, scheduler, channel, detector.health, routes, self.absent_members
@@ -103,6 +104,13 @@ class CellRelay:
             hold_s = _HOLD_AGE_RATIO * (now - event.first_time)
             self._refinement_timer.start(min(max(hold_s, _HOLD_S_MIN), _HOLD_S_MAX))
 
+    def relay_epoch_changes(self, changes: Sequence[EpochChange]) -> None:
+        """A member cannot verify a certificate of an unknown epoch, and its request may be late or lost."""
+        update = EpochUpdate(tuple(changes[-EPOCH_CHANGE_COUNT_MAX:]))
+        for peer in {*self._routes.list_cell_share(rotation=0), *self._routes.list_cell_share(rotation=1)}:
+            if peer != self._member.node_index:
+                self._channel.send(peer, update)
+
     def handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> bool:
         """Return whether `sender` lacks only refinements, and so needs no repair."""
         if heartbeat.role is not Role.AGGREGATOR:
@@ -114,8 +122,8 @@ class CellRelay:
         is_table_relayed = self._table.digest == self._relayed_digest
         return is_same_epoch and is_table_relayed and heartbeat.event_digest in self._held_digests
 
-    def _has_live_alert(self) -> bool:
-        return any(event.entry.can_start_warning(self._clock) for event in self._events.values())
+    def _list_live_entries(self) -> list[TableEntry]:
+        return [event.entry for event in self._events.values() if event.entry.can_start_warning(self._clock)]
 
     def _has_just_alarmed_network(self, event: _Event) -> bool:
         if event.has_alarmed_network:
@@ -144,9 +152,9 @@ class CellRelay:
 
     def _send_refinements(self, can_wait: bool = True) -> None:
         is_network_small, is_congested = self._member.is_network_small, self._detector.health.is_congested
-        queue_s = self._channel.uplink.total_queue_s
-        if can_wait and (is_congested or queue_s > IDLE_QUEUE_S_MAX) and self._has_live_alert():
-            self._refinement_timer.start(_HOLD_S_MIN if is_congested else queue_s)
+        uplink = self._channel.uplink
+        if can_wait and (is_congested or not uplink.is_idle) and self._list_live_entries():
+            self._refinement_timer.start(_HOLD_S_MIN if is_congested else uplink.total_queue_s)
             return
         self._held_digests.clear()
         for event in self._events.values():

@@ -195,6 +195,7 @@ class Gossip:
         if changes:
             self._effects.pending.epoch_changes += changes
             self._on_epoch_changed()
+            self._relay.cell_relay.relay_epoch_changes(changes)
 
     def handle_roster_changed(self) -> None:
         for entry in self._events:
