@@ -12,6 +12,7 @@ from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.node.sensors.calibration import SAMPLE_RATE_TOLERANCE
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.waveforms import Recording, Segment, measure_peak
+from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.types import SampleBlock
 
 _DURATION_S = 180.0
@@ -140,5 +141,5 @@ class WaveformBuffer:
         )
         if len(indexes) < 2:
             return 0.0
-        rate_error = np.median(np.diff(offsets_s[indexes])) / span_s
+        rate_error = compute_median(np.diff(offsets_s[indexes])) / span_s
         return float(starts_s[-1] * np.clip(rate_error, -SAMPLE_RATE_TOLERANCE, SAMPLE_RATE_TOLERANCE))

@@ -23,7 +23,7 @@ from quakemesh.seismology.alarm_neighborhoods import (
 )
 from quakemesh.seismology.alarm_score import compute_site_levels, get_level
 from quakemesh.seismology.classification.gates import FORGED_NODE_COUNT_MAX
-from quakemesh.seismology.geometry import LocalProjection, compute_distance_km, compute_median
+from quakemesh.seismology.geometry import LocalProjection, compute_distance_km, compute_median, unite_indexes
 from quakemesh.seismology.quorum import QUORUM_DISTANCE_KM_MAX, QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
 from quakemesh.seismology.types import (
     LEVEL_MAX,
@@ -256,10 +256,10 @@ class ShakingField:
         """Return the peak and its center. The picks of an earlier wave than the deciding ones are ignored."""
         deciding_times = self._arrival_times[deciding_sites]
         in_wave = self._arrival_times[sites] >= deciding_times.min()
-        points = self._points[np.union1d(sites[in_wave | is_live[sites]], deciding_sites)]
+        points = self._points[unite_indexes(sites[in_wave | is_live[sites]], deciding_sites)]
         center = complex(points.mean())
         latitude, longitude = map(float, self._projection.to_degrees(center.real, center.imag))
-        wave_sites = np.union1d(sites[in_wave], deciding_sites)
+        wave_sites = unite_indexes(sites[in_wave], deciding_sites)
         rank = max(min(len(deciding_sites), _HONEST_SITE_COUNT), math.ceil(len(wave_sites) / 2))
         peak = ShakingPeak(
             round(latitude, 3),

@@ -211,8 +211,8 @@ class Detector:
             self._foci = [focus for focus in self._foci if abs(focus.time - time) > _FOCUS_SPACING_S]
             insort(self._foci, _Focus(time, now + _RETRY_DURATION_S))
         # The second node of a site adds no row, but can complete a quorum after the search has ended.
-        if extended_times := list(picks.pop_extended_times()):
-            for time in np.intersect1d(extended_times, picks.times[picks.claims == UNCLAIMED]).tolist():
+        if extended_times := picks.pop_extended_times():
+            for time in sorted(extended_times.intersection(picks.times[picks.claims == UNCLAIMED].tolist())):
                 if all(abs(focus.time - time) > _FOCUS_SPACING_S for focus in self._foci):
                     insort(self._foci, _Focus(time, now + _RETRY_DURATION_S))
 

@@ -31,6 +31,11 @@ def compute_median(values: FloatArray) -> FloatArray:
     return median
 
 
+def unite_indexes(*indexes: IndexArray) -> IndexArray:
+    """Return the sorted union. The first call of `np.union1d` would take 30 ms to import `numpy.ma`."""
+    return np.flatnonzero(np.bincount(np.concatenate(indexes)))
+
+
 @dataclass(frozen=True)
 class LocalProjection:
     """An equirectangular projection. At mid-latitudes it is accurate to 0.5% within 50 km of its center."""
