@@ -93,12 +93,12 @@ These were found by tests and recorded seeds after the rules were deleted. An ab
 | After a partition, a P wave whose first sites were cut off got a second ID (seed 45604) | A condition outside the score |
 | A burst just ahead of a quake, in a backlog, raised a false alert (seed 48405) | `_was_shaken_before_confirmation` is back, although the ablation found almost no gain |
 
-The last two came after the table above, and their cost was not measured end to end. The rate of false alerts in a coda was not compared with that of the rules.
+The last two came after the table above. On its 1,045 cases they made one more ID late, and changed no other count (de281db). The rate of false alerts in a coda was not compared with that of the rules.
 
 ## Tried without gain
 
 - **Bursts in a coda as training cases.** Even with the threshold lowered by 40, 12 cases of ten bursts gave 13 waves. The rules had absorbed some of those by accident, and the score releases more of them.
-- **130 simultaneous pairs in a city.** Third IDs in picks files of 12,000 nodes went from 3 to 2 of 8 tuning seeds. They arise between the quakes, 1 to 2 s after both S waves, where two codas overlap. A pairwise score cannot see that.
+- **130 simultaneous pairs in a city.** Third IDs in picks files of 12,000 nodes went from 3 to 2 of 8 tuning seeds. The guess that overlapping codas cause them was [wrong](remaining-identity-errors.md).
 
 ## Two simultaneous quakes in a city
 
@@ -128,9 +128,9 @@ The score alone failed three cases that the rules had passed. Each got a conditi
 |---|---|---|
 | An M6.9 that destroyed 20 of 50 nodes got a second ID, with 2 of 3 seeds of the links | A rupture that is still at its peak after 6 s may outlast its estimate. | It absorbs 0.8% more second quakes. |
 | Recorded seed 45604: after a partition, the same P wave got a second ID 34 km away | While a quake's first sites are not live, a wave that begins with its P wave belongs to it. | A unit test; no rate on new seeds |
-| Recorded seed 48405: a burst just ahead of the P wave inherited its growth, and alerted | The former rule for an overtaken wave is back. | That seed only |
+| Recorded seed 48405: a burst just ahead of the P wave inherited its growth, and alerted | The former rule for an overtaken wave is back. | A unit test; no rate on new seeds |
 
-The rates above predate the last two. False alerts in a coda were not compared before and after the score, and a small probe suggests that it releases bursts which the rules absorbed.
+False alerts in a coda were not compared before and after the score, and a small probe suggests that it releases bursts which the rules absorbed.
 
 ## Magnitudes of real records
 

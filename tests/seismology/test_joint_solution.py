@@ -80,3 +80,11 @@ def test_reports_of_another_quake_do_not_move_an_event():
         picks = sorted(observe_wave(stations, source_km), key=lambda item: item.arrival_time)
         detections.append(Detection(solution, tuple(picks[:count])))
     assert refine_solution(stations, own, detections).longitude == pytest.approx(own.longitude, abs=0.03)
+
+
+@pytest.mark.parametrize(("site_count", "is_kept"), [(300, True), (20, False)])
+def test_located_event_ignores_a_solution_whose_origin_follows_its_onset(site_count, is_kept):
+    previous = replace(SOLUTION, site_count=site_count)
+    later = replace(SOLUTION, origin_time=ORIGIN_TIME + 3, longitude=SOLUTION.longitude + 0.1)
+    solution = refine_solution(draw_stations(10, 37.0), previous, [Detection(later, ())])
+    assert solution.origin_time == (previous if is_kept else later).origin_time

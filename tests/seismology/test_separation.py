@@ -12,6 +12,7 @@ from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.types import Observation, PhaseHint
 from quakemesh.simulation.accelerograms.cases import build_quake
 from quakemesh.simulation.city import generate_city_in_area
+from quakemesh.simulation.virtual.shaking_trials import build_shaking_cluster
 from tests.seismology.networks import ORIGIN_TIME, build_stations, draw_stations, stream_observations
 from tests.seismology.test_identity import add_quake, build_signals, observe_polarized_wave
 
@@ -90,3 +91,55 @@ def test_wave_after_the_loss_of_the_first_sites_is_a_new_quake_unless_it_begins_
     detector.set_live(node_indexes, node_indexes >= 20)
     later_picks = [item for item in later_wave if item.node_index >= 20]
     assert len(stream_observations(detector, later_picks)) == quake_count
+
+
+@pytest.mark.parametrize(("receipt_delay_s", "quake_count"), [(0.0, 2), (4.0, 1)], ids=["live", "backlog"])
+def test_wave_is_no_new_quake_if_a_known_p_wave_passed_its_sites_before_its_confirmation(
+    receipt_delay_s, quake_count
+):
+    """Ten sites pick 2.5 s before the P wave. In a backlog, its shaking is already in their records."""
+    positions_km = np.random.default_rng(0).uniform(-5, 5, (40, 2))
+    positions_km[30:] = 0.3 * positions_km[30:] + (30, 0)
+    stations, lead_s = build_stations(positions_km), 2.5
+    wave = observe_polarized_wave(stations, 0.0, 0.3, PhaseHint.P, (-4.0, 0.0, 5.0))
+    start_time = min(item.arrival_time for item in wave if item.node_index >= 30) - lead_s
+    pending = []
+    for item in wave:
+        received_time = item.arrival_time + item.duration_s
+        if item.node_index >= 30:
+            time, peak = start_time + 0.01 * (item.node_index - 30), 0.03 if item.duration_s < lead_s else 0.3
+            item = replace(item, arrival_time=time, peak_amplitude=peak, recent_amplitude=peak)
+            received_time = max(time + item.duration_s, start_time + receipt_delay_s)
+        pending.append((received_time, item))
+    pending.sort(key=lambda pair: -pair[0])
+    detector = Detector(stations, np.arange(40))
+    for now in np.arange(pending[-1][0], start_time + 9, 0.1).tolist():
+        while pending and pending[-1][0] <= now:
+            detector.add_observation(pending.pop()[1])
+        detections = detector.evaluate(now).detections
+    assert len(detections) == quake_count
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(9_500_026, id="unclaimed S wave"),
+        pytest.param(
+            9_500_017,
+            id="unclaimed P wave",
+            marks=pytest.mark.xfail(reason="both hypocenters drift", raises=AssertionError, strict=True),
+        ),
+    ],
+)
+def test_two_simultaneous_quakes_in_the_picks_file_of_a_city_get_two_ids(seed):
+    assert pairs.run_seed(12_000, "citywide", 0.0, 30.0, False, seed)[1] == 0
+
+
+@pytest.mark.xfail(
+    reason="the first quake is refused, and then confirmed with picks of the second",
+    raises=AssertionError,
+    strict=True,
+)
+def test_small_quake_under_one_town_is_not_confirmed_by_the_picks_of_another():
+    violations = build_shaking_cluster("two-towns", 413).run_scenario().violations
+    assert "duplicate_id" not in {violation.kind for violation in violations}

@@ -56,6 +56,9 @@ def refine_solution(stations: StationTable, previous: Solution, detections: Sequ
         # Where the waves of two quakes cross, a district's report can be assigned to the wrong event.
         own_detections = [item for item in detections if can_cause_onset(item.solution, onset)]
         solution = _combine_detections(stations, previous, own_detections) if own_detections else solution
+        is_located = previous.site_count >= _SUFFICIENT_SITE_COUNT and can_cause_onset(previous, onset)
+        if is_located and not can_cause_onset(solution, onset):
+            return previous
     # An associator that has just taken over may have only a part of the picks.
     if (
         solution.site_count < _SITE_COUNT_RATIO_MIN * previous.site_count

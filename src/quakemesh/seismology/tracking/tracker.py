@@ -16,6 +16,7 @@ from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.tracking.claims import build_phase_windows
 from quakemesh.seismology.tracking.events import (
+    are_proven_separate,
     can_share_p_wave,
     find_same_quake,
     is_same_p_wave,
@@ -189,6 +190,19 @@ class Tracker:
         certified_arrivals = None if event is None else self._predict_arrivals(event)
         return KnownQuake(track.solution, track.site_arrivals, track, event, certified_arrivals)
 
+    @staticmethod
+    def _describe_crossing_quakes(quakes: Sequence[KnownQuake]) -> list[KnownQuake]:
+        """Describe each of `quakes` whose P wave crosses that of another by its certified solution alone.
+
+        Their tracks claim each other's picks, so a remaining phase seems to repeat at the same sites.
+        """
+        solutions = [quake.certified_solution or quake.solution for quake in quakes]
+        return [
+            KnownQuake(event, arrivals)
+            for *_, event, arrivals in quakes
+            if event and arrivals is not None and any(are_proven_separate(event, item) for item in solutions)
+        ]
+
     def _predict_arrivals(self, event: Solution) -> FloatArray:
         return build_p_wave(self._sites.projection, event).predict_arrivals(self._sites.positions)
 
@@ -232,7 +246,7 @@ class Tracker:
             for event in events
             if not can_share_p_wave(event, track.solution) or (quakes and same_event is None)
         ]
-        if quakes and self._is_explained(track, quakes):
+        if quakes and self._is_explained(track, quakes + self._describe_crossing_quakes(quakes)):
             return
         if quakes and same_event:
             # A mark is only an interval, so one of its own could separate the wave from this event too.
