@@ -20,7 +20,7 @@ from quakemesh.gateway.api import ALERTS_PATH, Area, StreamFormat
 from quakemesh.gateway.batch import Audience, Subscriber
 from quakemesh.gateway.fanout import EncodeFrame, Fanout, Replay
 from quakemesh.gateway.priority import round_threshold
-from quakemesh.gateway.tls import TlsTransport
+from quakemesh.gateway.tls import TlsBuffers, TlsTransport
 from quakemesh.seismology.alarm_area import INTENSITY_MAX, INTENSITY_MIN
 
 REQUEST_HEAD_BYTES_MAX = 16 * 1024
@@ -96,6 +96,7 @@ class Listener:
         self.encode_explanations = encode_explanations
         self.stream_count_max = stream_count_max
         self.tls_context = tls_context
+        self.tls_buffers = TlsBuffers()
         self.partner_urls = partner_urls
         self.streams: set[Connection] = set()
         self.request_deadlines: dict[Connection, float] = {}
@@ -141,7 +142,7 @@ class Connection(asyncio.Protocol):
             oldest.transport.abort()
         deadlines[self] = time.monotonic() + REQUEST_HEAD_TIMEOUT_S
         if listener.tls_context is not None:
-            self.transport = TlsTransport(self.transport, listener.tls_context)
+            self.transport = TlsTransport(self.transport, listener.tls_context, listener.tls_buffers)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._listener.request_deadlines.pop(self, None)

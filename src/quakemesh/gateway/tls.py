@@ -26,34 +26,52 @@ def load_tls_context(config: TlsConfig) -> ssl.SSLContext:
     return context
 
 
+class TlsBuffers:
+    """One thread's sessions share these, which are empty between two calls of a `TlsTransport`.
+
+    Buffers of its own would cost each stream 3 KiB, and each write several cache misses.
+    """
+
+    def __init__(self) -> None:
+        self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+
+
 class TlsTransport(asyncio.Transport):
     """Encrypts into `tcp_transport` with no buffer of its own, so flow control passes straight through."""
 
     __slots__ = ("_incoming", "_outgoing", "_session", "tcp_transport")
 
-    def __init__(self, tcp_transport: asyncio.Transport, context: ssl.SSLContext) -> None:
+    def __init__(
+        self, tcp_transport: asyncio.Transport, context: ssl.SSLContext, buffers: TlsBuffers
+    ) -> None:
         self.tcp_transport = tcp_transport
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._incoming, self._outgoing = buffers.incoming, buffers.outgoing
         self._session = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
 
     def decrypt_data(self, ciphertext: bytes) -> bytes:
         """Continue the handshake and return any plaintext. Aborts on an error or the peer's close_notify."""
         self._incoming.write(ciphertext)
-        plaintext = bytearray()
+        plaintext, is_open = bytearray(), False
         try:
             while record := self._session.read(_RECORD_BYTES_MAX):
                 plaintext += record
-        except ssl.SSLWantReadError:
-            self.tcp_transport.write(self._outgoing.read())
+        except ssl.SSLError as error:
+            is_open = isinstance(error, ssl.SSLWantReadError)
+        finally:
+            self._incoming.read()  # What follows an error or a close_notify
+            response = self._outgoing.read()
+        self.tcp_transport.write(response)
+        if is_open:
             return bytes(plaintext)
-        except ssl.SSLError:
-            self.tcp_transport.write(self._outgoing.read())
         self.abort()
         return b""
 
     def encrypt_data(self, plaintext: bytes | bytearray | memoryview) -> bytes:
-        self._session.write(plaintext)
-        return self._outgoing.read()
+        try:
+            self._session.write(plaintext)
+        finally:
+            ciphertext = self._outgoing.read()
+        return ciphertext
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         self.tcp_transport.write(self.encrypt_data(data))
