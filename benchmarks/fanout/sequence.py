@@ -21,7 +21,7 @@ from benchmarks.fanout.recording import Version
 from benchmarks.fanout.rounds import encode_payload
 from benchmarks.fanout.servers import ServerOptions, start_brokers, start_chained_gateway
 from benchmarks.fanout.subscribers import Load, collect_results, start_clients
-from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S
+from quakemesh.gateway.api import BACKUP_HEARTBEAT_INTERVAL_S
 from quakemesh.gateway.config import DomainConfig
 from quakemesh.mesh.effects import Delivery
 from quakemesh.seismology.alarm_area import compute_area_intensity
@@ -34,6 +34,8 @@ GATEWAY_COUNT = 4
 _FIRST_PORT = 8500
 _TIMEOUT_S = 1800.0
 _PAUSE_S = 8.0
+_WINDOW_S = BACKUP_HEARTBEAT_INTERVAL_S
+"""Of each measurement, so that all contain the same heartbeats."""
 _IDLE_TIMEOUT_S = 60
 
 
@@ -113,7 +115,7 @@ class _Run:
         print(f"# {2 * self.options.count:,} streams opened in {duration_s:.0f} s", flush=True)
         print("# {PassiveOpens:,} connections, {InSegs:,} packets in, {OutSegs:,} out".format(**counters))
         start = _read_usage(self.processes)
-        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        await asyncio.sleep(_WINDOW_S)
         usage = np.subtract(_read_usage(self.processes), start)
         self.idle_rates = usage / usage[0]
         print("# idle: {:.2f} cores and {:,.0f} writes a second".format(*self.idle_rates[1:3]), flush=True)
@@ -133,7 +135,7 @@ class _Run:
             if stage == "paused":
                 asyncio.get_running_loop().call_later(_PAUSE_S, victim.resume)
             deliveries = await self._play_quake(versions_file, self.origin.publish)
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S + 1)
+            await asyncio.sleep(start.time + _WINDOW_S - time.time())
             usage = np.subtract(_read_usage(self.processes), start)
             receipts = await asyncio.to_thread(collect_receipts, self.pipes)
             result = self._judge_receipts(deliveries, receipts) | self._describe_usage(usage)

@@ -79,6 +79,15 @@ def test_subscribers_without_power_delay_the_others_only_briefly(monkeypatch, is
     assert link.run_pass(worker_count=1) < WRITE_COUNT / WORKER_RATE + delay_s_max + 0.02
 
 
+def test_small_gateway_never_waits(monkeypatch):
+    monkeypatch.setattr(pacing, "is_acknowledged", lambda _descriptor: False)
+    pacer = Pacer()
+    for _ in range(20):
+        pacer.add_writes(range(BATCH_SIZE), 0.0)
+    assert pacer.compute_delay_s(pacing.PACED_STREAM_COUNT_MIN, 0.0) > 0
+    assert pacer.compute_delay_s(pacing.PACED_STREAM_COUNT_MIN - 1, 0.0) == 0
+
+
 def test_setting_remains_a_limit(monkeypatch):
     link = Link(monkeypatch, 10 * WORKER_RATE, 0.001)
     assert link.run_pass(1, writes_per_s_max=2000) == pytest.approx(WRITE_COUNT / 2000, rel=0.02)
@@ -103,6 +112,7 @@ async def test_fanout_waits_for_acknowledgements_and_times_them(monkeypatch):
     monkeypatch.setattr(pacing, "is_acknowledged", lambda _descriptor: bool(acknowledged))
     monkeypatch.setattr(pacing, "_STALL_DOUBLING_S", math.inf)
     monkeypatch.setattr(pacing, "_STALL_TIMEOUT_S", math.inf)
+    monkeypatch.setattr(pacing, "PACED_STREAM_COUNT_MIN", 0)
     pacer.add_round_trip(0.0)
     monkeypatch.setattr(pacer, "add_round_trip", round_trips_s.append)
     fanout = Fanout(time.time, pacer=pacer)

@@ -16,6 +16,8 @@ from typing import NamedTuple
 
 from quakemesh.gateway.batch import BATCH_SIZE
 
+PACED_STREAM_COUNT_MIN = 1000
+"""Fewer writes fit into the queue of any link, as do those of a gateway that only feeds others."""
 SAMPLE_SIZE = 8
 """Only this many streams of a batch are polled, unless it is the oldest in flight."""
 POLL_INTERVAL_S = 0.002
@@ -101,6 +103,10 @@ class Pacer:
         """Return 0 if a batch may be written, and otherwise the time after which to ask again."""
         if now < self._rate_limit_end_time:
             return self._rate_limit_end_time - now
+        if stream_count < PACED_STREAM_COUNT_MIN:
+            self._in_flight.clear()
+            self._in_flight_count, self._stall_start_time = 0, None
+            return 0.0
         is_stalled = self._stall_start_time is not None
         if is_stalled or self._is_window_full(stream_count, now):
             self._poll_acknowledgements(now)
