@@ -5,7 +5,7 @@ from fnmatch import fnmatchcase
 import sqlalchemy as sa
 from aiohttp import web
 
-from quakemesh.catalog.api.fdsn_errors import SERVICE_VERSIONS
+from quakemesh.catalog.api.fdsn_errors import SERVICE_VERSIONS, build_no_data_response
 from quakemesh.catalog.api.fdsn_parameters import ALIASES, QueryParameters, encode_wadl
 from quakemesh.catalog.api.geojson import build_geojson_response
 from quakemesh.catalog.api.parameters import parse_parameters
@@ -23,7 +23,6 @@ from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.catalog.private_channel import build_client_url
 from quakemesh.catalog.quakeml import AGENCY_ID, MAGNITUDE_TYPE, EventDetail, encode_quakeml, get_event_type
 from quakemesh.formats.timestamps import format_time
-from quakemesh.seismology.geometry import KM_PER_DEGREE, compute_distance_km
 
 _BASE_PATH = "/fdsnws/event/1/"
 _ALL_ORIGINS_EVENT_COUNT_MAX = 200
@@ -43,7 +42,7 @@ async def get_version(_request: web.Request) -> web.Response:
 @routes.get(_BASE_PATH + "application.wadl")
 async def get_wadl(request: web.Request) -> web.Response:
     body = encode_wadl(
-        str(build_client_url(request).with_path(_BASE_PATH)), QueryParameters, ["catalogs", "contributors"]
+        str(build_client_url(request).with_path(_BASE_PATH)), [QueryParameters], ["catalogs", "contributors"]
     )
     return web.Response(body=body, content_type="application/xml")
 
@@ -66,9 +65,7 @@ async def query_events(request: web.Request) -> web.Response:
         await catalog.wait_for_writers()
     events = await catalog.read(_select_matching_events, parameters)
     if not events:
-        if parameters.nodata == "404":
-            raise web.HTTPNotFound(text="no data match the query")
-        return web.Response(status=204)
+        return build_no_data_response(parameters.nodata)
     if parameters.format == "text":
         return web.Response(text=_TEXT_HEADER + "".join(map(_format_text_row, events)))
     if parameters.format == "geojson":
@@ -109,15 +106,11 @@ def _select_matching_events(connection: sa.Connection, parameters: QueryParamete
 
 
 def _is_match(event: Event, parameters: QueryParameters) -> bool:
-    """Apply the conditions that are not a range of one column. A box may cross the antimeridian."""
+    """Apply the conditions that are not a range of one column."""
     latitude, longitude = round(event.solution.latitude, 4), round(event.solution.longitude, 4)
-    west, east = parameters.minlongitude, parameters.maxlongitude
-    distance_km = float(compute_distance_km(parameters.latitude, parameters.longitude, latitude, longitude))
     event_types = (parameters.eventtype or "earthquake").lower().split(",")
-    return (
-        (west <= longitude <= east if west <= east else not east < longitude < west)
-        and parameters.minradius <= distance_km / KM_PER_DEGREE <= parameters.maxradius
-        and any(fnmatchcase(get_event_type(event), pattern.strip()) for pattern in event_types)
+    return parameters.contains_position(latitude, longitude) and any(
+        fnmatchcase(get_event_type(event), pattern.strip()) for pattern in event_types
     )
 
 

@@ -7,7 +7,18 @@ from aiohttp.typedefs import Handler
 
 from quakemesh.formats.timestamps import format_time
 
-SERVICE_VERSIONS = {"/fdsnws/event/1/": "1.2.0", "/fdsnws/dataselect/1/": "1.1.0"}
+SERVICE_VERSIONS = {
+    "/fdsnws/event/1/": "1.2.0",
+    "/fdsnws/dataselect/1/": "1.1.0",
+    "/fdsnws/station/1/": "1.1.0",
+}
+
+
+def build_no_data_response(nodata: str) -> web.Response:
+    """`nodata` is the status that the client asked for."""
+    if nodata == "404":
+        raise web.HTTPNotFound(text="no data match the query")
+    return web.Response(status=204)
 
 
 @web.middleware

@@ -1,4 +1,4 @@
-"""The query parameters of the FDSN event service, and the WADL document that lists them."""
+"""The query parameters of the FDSN event service, regions, and the WADL document that lists parameters."""
 
 from typing import Annotated, Literal
 from xml.etree.ElementTree import Element, SubElement, tostring
@@ -9,6 +9,7 @@ from msgspec import inspect
 from quakemesh.catalog.api.parameters import Parameters, Timestamp, get_field_types
 from quakemesh.catalog.quakeml import AGENCY_ID, MAGNITUDE_TYPE
 from quakemesh.protocol.alerts import EventId
+from quakemesh.seismology.geometry import KM_PER_DEGREE, compute_distance_km
 
 ALIASES = {
     "start": "starttime",
@@ -42,12 +43,9 @@ _XML_TYPES: dict[type[inspect.Type], str] = {
 }
 
 
-class QueryParameters(Parameters, frozen=True):
-    """Depths are in km, and `offset` counts from 1."""
+class RegionParameters(Parameters, frozen=True):
+    """The parameters that the event and station services share."""
 
-    starttime: Timestamp | None = None
-    endtime: Timestamp | None = None
-    updatedafter: Timestamp | None = None
     minlatitude: _Latitude = -90.0
     maxlatitude: _Latitude = 90.0
     minlongitude: _Longitude = -180.0
@@ -56,6 +54,25 @@ class QueryParameters(Parameters, frozen=True):
     longitude: _Longitude = 0.0
     minradius: _RadiusDegrees = 0.0
     maxradius: _RadiusDegrees = 180.0
+    nodata: Literal["204", "404"] = "204"
+
+    def contains_position(self, latitude: float, longitude: float) -> bool:
+        """A box may cross the antimeridian."""
+        west, east = self.minlongitude, self.maxlongitude
+        distance_km = float(compute_distance_km(self.latitude, self.longitude, latitude, longitude))
+        return (
+            self.minlatitude <= latitude <= self.maxlatitude
+            and (west <= longitude <= east if west <= east else not east < longitude < west)
+            and self.minradius <= distance_km / KM_PER_DEGREE <= self.maxradius
+        )
+
+
+class QueryParameters(RegionParameters, frozen=True):
+    """Depths are in km, and `offset` counts from 1."""
+
+    starttime: Timestamp | None = None
+    endtime: Timestamp | None = None
+    updatedafter: Timestamp | None = None
     mindepth: _Finite | None = None
     maxdepth: _Finite | None = None
     minmagnitude: _Finite | None = None
@@ -72,15 +89,14 @@ class QueryParameters(Parameters, frozen=True):
     limit: _Positive | None = None
     offset: _Positive = 1
     format: Literal["xml", "text", "geojson"] = "xml"
-    nodata: Literal["204", "404"] = "204"
 
 
-def encode_wadl(base_url: str, parameters_type: type[Parameters], other_paths: list[str]) -> bytes:
+def encode_wadl(base_url: str, parameters_types: list[type[Parameters]], other_paths: list[str]) -> bytes:
     root = Element("application", _WADL_NAMESPACES)
     resources = SubElement(root, "resources", base=base_url)
     method = SubElement(SubElement(resources, "resource", path="query"), "method", name="GET", id="query")
     request = SubElement(method, "request")
-    for name, field_type in get_field_types(parameters_type).items():
+    for name, field_type in (item for type_ in parameters_types for item in get_field_types(type_).items()):
         xml_type = _XML_TYPES.get(type(field_type), "xs:string")
         SubElement(request, "param", name=name, style="query", type=xml_type)
     for path in (*other_paths, "version", "application.wadl"):
