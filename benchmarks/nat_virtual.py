@@ -108,15 +108,18 @@ def measure_idle_traffic(arguments):
 
 def measure_congestion(arguments):
     """Time a main shock that follows a foreshock, on slow uplinks of which 5% are reachable."""
+    shares = {"ipv6_share": arguments.ipv6_share, "ipv6_only_share": arguments.ipv6_only_share}
     for seed in arguments.seeds:
-        homes = build_slow_homes(arguments.homes, round(arguments.homes / 20), 0.5, seed)
+        homes = build_slow_homes(arguments.homes, round(arguments.homes / 20), 0.5, seed, **shares)
         homes.start_sensors()
         violations = {violation.kind for violation in homes.run_to_convergence().violations}
         delays_s = list_warning_delays_s(homes, homes.plan.scenario.quakes[1])
         peak_rate = max(homes.network.sent_counts[second] for second in range(int(FIRST_P_S), 67))
+        relayed_count = homes.sum_counters()["sent.RelayRequest"]
         print(
             f"seed {seed}: first P to each member, s: {format_values(delays_s)}; peak {peak_rate} datagrams "
-            f"a second; {homes.drop_counts.total()} dropped; violations {violations or None}",
+            f"a second; {relayed_count} relayed; {homes.drop_counts.total()} dropped; "
+            f"violations {violations or None}",
             flush=True,
         )
 
@@ -148,6 +151,8 @@ def main():
     parser.add_argument("--routers", nargs="+", choices=ROUTER_PATTERNS, default=list(ROUTER_PATTERNS))
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     parser.add_argument("--homes", type=int, default=20)
+    parser.add_argument("--ipv6-share", type=float, default=0.0, help="of all homes, for congestion")
+    parser.add_argument("--ipv6-only-share", type=float, default=0.0, help="included in --ipv6-share")
     parser.add_argument("--first-seed", type=int, default=1000)
     parser.add_argument("--seed-count", type=int, default=20)
     arguments = parser.parse_args()

@@ -19,6 +19,11 @@ table ip router {{
     chain input {{ type filter hook input priority filter; iifname "wan" {input_verdict}; }}
 }}
 """
+_IPV6_FIREWALL_RULES = """
+table ip6 firewall {
+    chain forward { type filter hook forward priority filter; iifname "wan" ct state new drop; }
+}
+"""
 
 
 @cache
@@ -56,7 +61,21 @@ class Namespace:
     def set_parameter(self, path, value):
         self.run_command("tee", f"/proc/sys/net/{path}", standard_input=str(value))
 
-    async def start_process(self, *command, **options):
+    async def start_process(self, *command, hosts_file=None, **options):
+        """The process sees `hosts_file` as /etc/hosts, in a mount namespace of its own."""
+        if hosts_file is not None:
+            script = 'mount --bind "$0" /etc/hosts && exec "$@"'
+            command = (
+                "unshare",
+                "--mount",
+                "--propagation",
+                "private",
+                "sh",
+                "-c",
+                script,
+                hosts_file,
+                *command,
+            )
         process = await asyncio.create_subprocess_exec(*self._prefix, *map(str, command), **options)
         self._stack.push_async_callback(kill_process, process)
         return process
@@ -69,7 +88,7 @@ async def kill_process(process):
 
 
 class Internet(Namespace):
-    """Routes between subnets of 198.18.0.0/16, which RFC 2544 reserves for tests."""
+    """Routes between subnets of 198.18.0.0/16 and 2001:2::/48, which RFC 2544 and 5180 reserve for tests."""
 
     def __init__(self, stack):
         super().__init__(stack)
@@ -90,6 +109,20 @@ class Internet(Namespace):
             f"address add {subnet}.2/24 dev wan", "link set wan up", f"route add default via {subnet}.1"
         )
         return f"{subnet}.2"
+
+    def add_ipv6(self, namespace, ipv4_host):
+        """Route a /56 to the attached `namespace`. Return its address, and the prefix of a /64 behind it."""
+        number = int(ipv4_host.split(".")[2])
+        subnet, lan_subnet = f"2001:2:0:{number:x}00", f"2001:2:0:{number:x}01"
+        self.set_parameter("ipv6/conf/all/forwarding", 1)
+        self.configure_interfaces(
+            f"address add {subnet}::1/64 dev port{number} nodad",
+            f"route add {lan_subnet}::/64 via {subnet}::2",
+        )
+        namespace.configure_interfaces(
+            f"address add {subnet}::2/64 dev wan nodad", f"route add ::/0 via {subnet}::1"
+        )
+        return f"{subnet}::2", lan_subnet
 
     async def add_delay(self, round_trip_ms):
         script = Path(__file__).with_name("delay_device.py")
@@ -137,6 +170,20 @@ class HomeRouter(Namespace):
             "route add default via 192.168.1.1",
         )
         return host
+
+    def add_ipv6(self, host, kind):
+        """Give the only `host` IPv6, and return its address. See `VirtualHomes` for `kind`."""
+        _, subnet = self._internet.add_ipv6(self, self.public_host)
+        self.set_parameter("ipv6/conf/all/forwarding", 1)
+        self.configure_interfaces(f"address add {subnet}::1/64 dev lan nodad")
+        host.configure_interfaces(
+            f"address add {subnet}::2/64 dev eth0 nodad", f"route add ::/0 via {subnet}::1"
+        )
+        if kind != "open":
+            self.load_rules(_IPV6_FIREWALL_RULES)
+        if kind == "only":
+            host.configure_interfaces("address delete 192.168.1.2/24 dev eth0")
+        return f"{subnet}::2"
 
     def forward_port(self, port):
         """Forward `port` to the first host, or no port if it is None."""

@@ -35,6 +35,7 @@ FIRST_PORT = 20_000
 _COMMAND = (sys.executable, "-m", "quakemesh")
 # Without cached bytecode, every process spends most of its start on compiling the package.
 _ENVIRONMENT = os.environ | {"PYTHONDONTWRITEBYTECODE": ""}
+_SERVER_NAME = "server.test"
 _CITY_NODE_COUNT_MIN = 20
 _FIRST_P_S = 8.0
 _SIGNAL_S = 20.0
@@ -45,7 +46,7 @@ _SENSOR_TABLE = '\n[sensor]\nkind = "stdin"\nsample_rate_hz = 100\ncounts_per_m_
 _ALERT_PATTERN = re.compile(rb"event_id=(\w+) .*status=active")
 # The UDP header and the datagram's header take 22 bytes. The frame's tag follows one byte of array header.
 _RELAY_COUNTER_RULES = f"""
-table ip server {{
+table inet server {{
     counter relayed {{}}
     chain input {{
         type filter hook input priority filter;
@@ -58,10 +59,11 @@ table ip server {{
 class Pilot:
     """Node i is behind a router of `router_kinds[i]`, or, if that is an index, behind that node's router.
 
-    `alerts` maps each event ID to the time at which each node first logged it.
+    `alerts` maps each event ID to the time at which each node first logged it. With `ipv6_kinds`, as in
+    `VirtualHomes`, the server has IPv6 too, and a name for both of its addresses.
     """
 
-    def __init__(self, stack, root, router_kinds, seed=1):
+    def __init__(self, stack, root, router_kinds, seed=1, ipv6_kinds=None):
         scenario = Scenario(_SIGNAL_S, quakes=(QuakeSpec(_FIRST_P_S, magnitude=5.5),))
         self._world = Plan(
             RunSettings(scenario, max(len(router_kinds), _CITY_NODE_COUNT_MIN), "citywide", seed)
@@ -89,10 +91,23 @@ class Pilot:
         self._hosts = {
             node_id: router.add_host() for node_id, router in zip(self.node_ids, self.routers, strict=True)
         }
+        self._hosts_file, self.ipv6_hosts = None, {}
+        if ipv6_kinds:
+            self.ipv6_hosts[GATEWAY_ID], _ = self.internet.add_ipv6(self.server, self._server_host)
+            self._hosts_file = root / "hosts"
+            hosts = (self._server_host, self.ipv6_hosts[GATEWAY_ID])
+            self._hosts_file.write_text("".join(f"{host} {_SERVER_NAME}\n" for host in hosts))
+            for index, kind in ipv6_kinds.items():
+                node_id = self.node_ids[index]
+                self.ipv6_hosts[node_id] = self.routers[index].add_ipv6(self._hosts[node_id], kind)
 
     async def enroll_members(self):
         """Leave the registrar and the catalog running, with a roster that has every member."""
-        self._run_network_command("create", "--server", self._server_host)
+        self._run_network_command(
+            "create", "--server", _SERVER_NAME if self.ipv6_hosts else self._server_host
+        )
+        for name in ("network.toml", "catalog.toml") if self.ipv6_hosts else ():
+            _replace_text(self.root / "network" / name, '"0.0.0.0"', '"::"')
         self._network = Network(self.root / "network")
         _replace_text(self.root / "network/network.toml", "interval_s = 600", "interval_s = 1")
         write_stations(self.root / "members.csv", self._stations)
@@ -155,7 +170,7 @@ class Pilot:
 
     def count_relayed_datagrams(self):
         """Return the number of relay requests that the server's kernel has received."""
-        listing = json.loads(self.server.run_command("nft", "--json", "list counter ip server relayed"))
+        listing = json.loads(self.server.run_command("nft", "--json", "list counter inet server relayed"))
         return listing["nftables"][-1]["counter"]["packets"]
 
     def _find_complete_alert(self):
@@ -179,7 +194,12 @@ class Pilot:
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
         namespace = self._hosts.get(name, self.server)
         process = await namespace.start_process(
-            *_COMMAND, *arguments, cwd=self.root / name, env=_ENVIRONMENT, **pipes
+            *_COMMAND,
+            *arguments,
+            hosts_file=self._hosts_file,
+            cwd=self.root / name,
+            env=_ENVIRONMENT,
+            **pipes,
         )
         self._stack.push_async_callback(cancel_task, asyncio.create_task(self._read_log(name, process)))
         return process

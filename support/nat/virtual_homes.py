@@ -17,10 +17,13 @@ _FIRST_NEW_ADDRESS_INDEX = 100_000
 
 
 class VirtualHomes(ScriptedCluster):
-    """Node i is behind a router of `router_kinds[i]`, or, if that is an index, behind that node's router."""
+    """Node i is behind a router of `router_kinds[i]`, or, if that is an index, behind that node's router.
 
-    def __init__(self, router_kinds, **options):
-        self._router_kinds = router_kinds
+    `ipv6_kinds` maps members to "open", "filtered", or "only", which is filtered and has no IPv4.
+    """
+
+    def __init__(self, router_kinds, ipv6_kinds=None, **options):
+        self._router_kinds, self._ipv6_kinds = router_kinds, ipv6_kinds or {}
         super().__init__(node_count=len(router_kinds), **options)
         self.routers, self.drop_counts = self.network.routers, self.network.drop_counts
         self.byte_counts = Counter()
@@ -35,12 +38,23 @@ class VirtualHomes(ScriptedCluster):
         routers = {}
         for node, kind in enumerate(self._router_kinds):
             routers[node] = routers[kind] if isinstance(kind, int) else Router(kind, build_public_host(node))
+        for member, kind in self._ipv6_kinds.items():
+            firewall = Router("forwarded" if kind == "open" else "cone", f"2001:2::{member + 1:x}")
+            self.network.ipv6_firewalls[member] = firewall
+            if kind == "only":
+                self.network.ipv6_only_members.add(member)
         return routers
 
     def build_roster(self, members, version):
         if version == 1:
             for node, kind in enumerate(self._router_kinds):
                 members[node] = replace(members[node], is_reachable=kind == "forwarded")
+            for member, kind in self._ipv6_kinds.items():
+                address = self.network.get_ipv6_address(member)
+                if kind == "only":
+                    members[member] = replace(members[member], address=address, is_reachable=False)
+                elif kind == "open" and members[member].is_reachable:
+                    members[member] = replace(members[member], ipv6_address=address)
         return super().build_roster(members, version)
 
     def stop_members(self, members):
@@ -83,7 +97,16 @@ def build_homes(router_kinds, first_p_s, **options):
     return homes
 
 
-def build_slow_homes(node_count, forwarded_count, symmetric_share, seed, loss=0.02, first_p_s=45.0):
+def build_slow_homes(
+    node_count,
+    forwarded_count,
+    symmetric_share,
+    seed,
+    loss=0.02,
+    first_p_s=45.0,
+    ipv6_share=0.0,
+    ipv6_only_share=0.0,
+):
     """An M4.5 and, 10 s later, an M6.5, on links with a round trip of 100 ms and uplinks of 1 Mbit/s."""
     rng = random.Random(seed)
     weights = (1 - symmetric_share, symmetric_share)
@@ -92,7 +115,11 @@ def build_slow_homes(node_count, forwarded_count, symmetric_share, seed, loss=0.
     rng.shuffle(kinds)
     quakes = [QuakeSpec(first_p_s, magnitude=4.5), QuakeSpec(first_p_s + 10, magnitude=6.5)]
     links = LinkSpec(round_trip_ms=100, loss=loss, dropouts_per_hour=0)
-    homes = VirtualHomes(kinds, duration_s=first_p_s + 22, quakes=quakes, seed=seed, links=links)
+    ipv6_kinds = {node_count: "open", node_count + 1: "open"} if ipv6_share else {}
+    for node, kind in enumerate(kinds):
+        if (draw := rng.random()) < ipv6_share:
+            ipv6_kinds[node] = "only" if draw < ipv6_only_share and kind != "forwarded" else "filtered"
+    homes = VirtualHomes(kinds, ipv6_kinds, duration_s=first_p_s + 22, quakes=quakes, seed=seed, links=links)
     homes.schedule_call(first_p_s - 10, homes.limit_uplinks, 1000, homes.nodes)
     return homes
 

@@ -53,8 +53,8 @@ async def test_code_is_accepted_as_a_person_types_it(organizer):
 
 
 async def test_code_survives_a_lost_response_but_works_on_only_one_machine(organizer, monkeypatch):
-    def drop_response(*arguments):
-        send_request(*arguments)
+    def drop_response(*arguments, **options):
+        send_request(*arguments, **options)
         raise TimeoutError
 
     code = organizer.invite_member("home-0")
@@ -95,7 +95,7 @@ async def test_invalid_codes_are_refused_with_their_cause(organizer):
 
 
 async def test_response_from_a_server_that_lacks_the_code_is_not_trusted(organizer, monkeypatch):
-    monkeypatch.setattr(enrollment, "send_request", lambda _url, body, _limit: body[CODE_ID_BYTES:])
+    monkeypatch.setattr(enrollment, "send_request", lambda _url, body, _limit, **_: body[CODE_ID_BYTES:])
     with pytest.raises(InputError, match="malformed enrollment message"):
         await organizer.enroll_machine("first", organizer.invite_member("home-0"))
     assert not (organizer.root / "first/node.toml").exists()

@@ -1,28 +1,37 @@
 """The registrar's port probes and address reports, and the file of peer addresses, on loopback."""
 
 import asyncio
+import contextlib
 import socket
 import urllib.error
+from unittest.mock import Mock
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from nacl.signing import SigningKey
 
-from quakemesh.administration.reachability import select_public_host
+from quakemesh.administration.reachability import apply_address_report, select_public_host
 from quakemesh.administration.registrar import run_registrar
+from quakemesh.errors import VerificationError
 from quakemesh.http.client import send_request
+from quakemesh.member import reachability_monitor
 from quakemesh.member.address_store import read_peer_addresses
 from quakemesh.member.port_probe import is_opened_by_outbound_traffic
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.reachability import (
     ADDRESS_REPORT_PATH,
     PORT_PROBE_PATH,
+    AddressReport,
     PortProbeRequest,
+    decode_address_report,
     encode_address_report,
 )
 from support.administration.organizer import run_server
 from support.ports import find_free_port
+from support.protocol.signing import build_members, derive_key, sign_roster
 
+IPV6_ADDRESS = ("2001:2::1", 20_000)
 NEW_ADDRESS = ("127.0.0.1", 9001)
 
 
@@ -82,6 +91,51 @@ async def test_invalid_requests_are_refused_with_their_cause(organizer, registra
     assert read_record(organizer, "home-0") == (("127.0.0.1", port), True)
 
 
+@pytest.mark.parametrize(
+    ("address", "is_reachable", "is_secondary", "expected"),
+    [
+        (IPV6_ADDRESS, True, True, (NEW_ADDRESS, True, IPV6_ADDRESS)),
+        (IPV6_ADDRESS, False, True, (NEW_ADDRESS, True, None)),
+        (IPV6_ADDRESS, False, False, (IPV6_ADDRESS, False, None)),
+        (NEW_ADDRESS, False, False, (NEW_ADDRESS, False, None)),
+        (IPV6_ADDRESS, True, False, None),
+        (NEW_ADDRESS, True, True, None),
+    ],
+)
+async def test_report_of_a_member_with_two_addresses(
+    organizer, registrar_url, address, is_reachable, is_secondary, expected
+):
+    public_key = bytes((await enroll_member(organizer, "home-0", find_free_port())).verify_key)
+    with organizer.network.open_registry("test") as registry:
+        entry = registry.find_by_id("home-0")
+        registry.save_entry(
+            replace(entry, address=NEW_ADDRESS, is_reachable=True, ipv6_address=("2001:2::2", 1))
+        )
+        report = AddressReport(public_key, address, is_reachable, is_secondary)
+        if expected is None:
+            with pytest.raises(VerificationError, match="needs an IPv4 address"):
+                apply_address_report(registry, report, address[0])
+        else:
+            apply_address_report(registry, report, address[0])
+            entry = registry.find_by_id("home-0")
+            assert (entry.address, entry.is_reachable, entry.ipv6_address) == expected
+
+
+@pytest.mark.parametrize(("outage_s", "report_count"), [(60, 0), (700, 1)])
+def test_node_counts_as_ipv6_only_after_a_long_outage_of_ipv4(outage_s, report_count, monkeypatch):
+    clock, send_request = Mock(), Mock()
+    monkeypatch.setattr(reachability_monitor, "time", clock)
+    monkeypatch.setattr(reachability_monitor, "send_request", send_request)
+    monkeypatch.setattr(reachability_monitor, "find_source_hosts", lambda _: (None, IPV6_ADDRESS[0]))
+    node = Mock(roster=sign_roster(build_members()), node_index=0, key=derive_key(0))
+    monitor = reachability_monitor.ReachabilityMonitor(node)
+    for clock.monotonic.return_value in (0, outage_s):
+        with contextlib.suppress(OSError):
+            monitor.check_record("http://server.test", IPV6_ADDRESS[1])
+    addresses = [decode_address_report(call.args[1]).address for call in send_request.call_args_list]
+    assert addresses == [IPV6_ADDRESS] * report_count
+
+
 async def test_control_probe_detects_a_path_that_does_not_filter_by_port(registrar_url):
     assert await asyncio.to_thread(is_opened_by_outbound_traffic, registrar_url)
 
@@ -95,6 +149,8 @@ async def test_control_probe_detects_a_path_that_does_not_filter_by_port(registr
         ("192.168.1.2", "192.88.99.1", False),
         ("127.0.0.1", "192.88.99.1", False),
         ("::1", "127.0.0.1", False),
+        ("2001:2::1", "192.88.99.1", True),
+        ("fd00::1", "192.88.99.1", False),
     ],
 )
 def test_private_source_is_no_seed_address_in_a_public_network(source_host, server_host, is_usable):

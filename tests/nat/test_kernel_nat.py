@@ -16,8 +16,8 @@ async def create_pilot(tmp_path):
         pytest.skip(reason)
     async with contextlib.AsyncExitStack() as stack:
 
-        async def create_pilot(router_kinds):
-            pilot = Pilot(stack, tmp_path, router_kinds)
+        async def create_pilot(router_kinds, **options):
+            pilot = Pilot(stack, tmp_path, router_kinds, **options)
             await pilot.enroll_members()
             return pilot
 
@@ -65,6 +65,31 @@ async def test_paths_are_punched_again_after_a_cold_restart_and_then_need_no_rel
         await wait_until(lambda: all(map(has_stored_every_peer, range(5))))
         await pilot.stop_members(members)
     await pilot.start_members(pilot.node_ids)
+    await pilot.wait_until_connected()
+    assert min(await pilot.play_quake()) > 0
+
+
+async def test_ipv6_joins_homes_behind_symmetric_routers_and_one_without_ipv4(create_pilot):
+    ipv6_kinds = {0: "filtered", 1: "filtered", 2: "filtered", 3: "only", 4: "open"}
+    pilot = await create_pilot(["symmetric"] * 4 + ["forwarded"], ipv6_kinds=ipv6_kinds)
+    node_ids, ipv6_hosts = pilot.node_ids, pilot.ipv6_hosts
+
+    def get_listed_hosts():
+        roster = pilot.read_roster()
+        indexes = filter(roster.has_ipv6, range(len(roster)))
+        return {roster.get_node_id(index): roster.get_ipv6_address(index)[0] for index in indexes}
+
+    def has_ipv6_paths(node_id):
+        stored_addresses = read_peer_addresses(pilot.root / node_id / "member.peers.json")
+        expected_hosts = {ipv6_hosts[peer_id] for peer_id in node_ids[:4] if peer_id != node_id}
+        return expected_hosts <= {host for host, _ in stored_addresses.values()}
+
+    await pilot.start_members([GATEWAY_ID, node_ids[4]])
+    expected_hosts = {member_id: ipv6_hosts[member_id] for member_id in (GATEWAY_ID, *node_ids[3:])}
+    await wait_until(lambda: get_listed_hosts() == expected_hosts)
+    await pilot.start_members(node_ids[:4])
+    await wait_until(lambda: all(map(has_ipv6_paths, node_ids[:4])))
+    await pilot.stop_members([GATEWAY_ID])
     await pilot.wait_until_connected()
     assert min(await pilot.play_quake()) > 0
 

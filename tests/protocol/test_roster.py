@@ -41,6 +41,17 @@ def test_members_survive_a_round_trip_through_a_file(tmp_path):
     assert roster.find_index_by_key(OTHER_NETWORK_KEY) is None
 
 
+def test_ipv6_addresses_are_stored_only_in_a_roster_that_has_some():
+    members = build_members()
+    ipv4_roster = sign_roster(members)
+    members[1] = replace(members[1], ipv6_address=("2001:2::100", 7))
+    members[2] = replace(members[2], address=("2001:2::2", 8), is_reachable=False)
+    roster = sign_roster(members)
+    assert list(map(roster.get_member, range(12))) == members
+    assert list(filter(roster.is_ipv6_only, range(12))) == [2]
+    assert ipv4_roster.ids_offset - ipv4_roster.records_offset == 12 * 72
+
+
 def test_fields_of_a_later_release_are_ignored():
     roster = sign_roster(build_members(revoked={5}))
     extended = Roster(extend_roster(roster, NETWORK_SIGNING_KEY), NETWORK_KEY)

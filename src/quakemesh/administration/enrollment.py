@@ -18,7 +18,7 @@ from quakemesh.administration.enrollment_protocol import (
 from quakemesh.administration.starter_files import write_starter_file
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.http.client import send_request
-from quakemesh.member.port_probe import is_unused_port_open
+from quakemesh.member.port_probe import find_source_hosts, is_unused_port_open
 from quakemesh.protocol.keys import read_signing_key, write_signing_key
 
 MEMBER_KEY_FILE_NAME = "member.key"
@@ -46,9 +46,19 @@ def enroll_member(directory: Path, registrar_url: str, code: str, port: int) -> 
     code_id, secret = derive_code_keys(code)
     public_key = ensure_member_key(directory)
     try:
-        request = EnrollmentRequest(public_key, port, is_unused_port_open(registrar_url, port))
+        # The registrar records the source address, which is IPv6 only for a machine without IPv4.
+        ipv4_host, ipv6_host = find_source_hosts(registrar_url)
+        is_ipv6_only = ipv4_host is None and ipv6_host is not None
+        request = EnrollmentRequest(
+            public_key, port, not is_ipv6_only and is_unused_port_open(registrar_url, port)
+        )
         body = code_id + encrypt_message(secret, request)
-        response = send_request(registrar_url.rstrip("/") + ENROLLMENT_PATH, body, MESSAGE_BYTES_MAX)
+        response = send_request(
+            registrar_url.rstrip("/") + ENROLLMENT_PATH,
+            body,
+            MESSAGE_BYTES_MAX,
+            source_host=ipv4_host or ipv6_host,
+        )
         return decrypt_message(secret, response, EnrollmentResponse)
     except urllib.error.HTTPError as error:
         raise InputError(f"{registrar_url} refused the enrollment: {error.reason}") from error

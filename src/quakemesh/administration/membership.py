@@ -14,6 +14,7 @@ from quakemesh.administration.registry import Entry, Registry, build_gateway_sta
 from quakemesh.errors import InputError
 from quakemesh.formats.csv_table import normalize_text
 from quakemesh.formats.stations_csv import ELEVATION_M_MAX, ELEVATION_M_MIN, read_station_rows
+from quakemesh.protocol.frames import is_ipv6
 from quakemesh.protocol.roster import GATEWAY_COUNT_MAX, ID_BYTES_MAX, MEMBER_COUNT_MAX, Address
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import Station
@@ -109,7 +110,9 @@ def register_key(
             f"the network has {MEMBER_COUNT_MAX:,} members, revoked ones included, which is the limit"
         )
     entry = replace(entry, public_key=public_key, node_index=node_index, address=address or entry.address)
-    entry = replace(entry, is_reachable=is_reachable and entry.address is not None)
+    entry = replace(
+        entry, is_reachable=is_reachable and entry.address is not None and not is_ipv6(entry.address)
+    )
     registry.save_entry(entry)
     registry.log_action(f"register key {public_key.hex()} for {node_id}")
     return entry

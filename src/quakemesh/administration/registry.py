@@ -69,6 +69,7 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
     public_key: bytes | None = None
     node_index: int | None = None
     invitation: Invitation | None = None
+    ipv6_address: Address | None = None
 
     @property
     def node_id(self) -> str:

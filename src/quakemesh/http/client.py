@@ -5,28 +5,44 @@ import http.client
 import ssl
 import urllib.error
 import urllib.request
-from functools import cache
+from functools import lru_cache
+from typing import Any
 
 _TIMEOUT_S = 15.0
 _REASON_BYTES_MAX = 300
 
 
-@cache
-def _build_opener(is_https: bool) -> urllib.request.OpenerDirector:
+class _BoundHandler(urllib.request.HTTPSHandler, urllib.request.HTTPHandler):
+    source_address: tuple[str, int] | None = None
+
+    def do_open(
+        self, http_class: Any, req: urllib.request.Request, **options: Any
+    ) -> http.client.HTTPResponse:
+        return super().do_open(http_class, req, source_address=self.source_address, **options)
+
+
+@lru_cache(maxsize=8)
+def _build_opener(is_https: bool, source_host: str | None) -> urllib.request.OpenerDirector:
     """Without a shared context, each HTTPS request would parse all trusted certificates again."""
-    https_handler = urllib.request.HTTPSHandler(context=ssl.create_default_context() if is_https else None)
-    return urllib.request.build_opener(urllib.request.ProxyHandler({}), https_handler)
+    handler = _BoundHandler(context=ssl.create_default_context() if is_https else None)
+    handler.source_address = None if source_host is None else (source_host, 0)
+    return urllib.request.build_opener(urllib.request.ProxyHandler({}), handler)
 
 
 def send_request(
-    url: str, body: bytes | None = None, response_bytes_max: int = 4096, *, token: str | None = None
+    url: str,
+    body: bytes | None = None,
+    response_bytes_max: int = 4096,
+    *,
+    token: str | None = None,
+    source_host: str | None = None,
 ) -> bytes:
     """POST `body`, or GET without one, and return the whole response body, of at most `response_bytes_max`.
 
     Raises OSError. An HTTPError's `reason` is the server's plain-text explanation, if it gave one. Like
-    the mesh, requests bypass any configured proxy.
+    the mesh, requests bypass any configured proxy. `source_host` selects the address, and so the IP version.
     """
-    opener = _build_opener(url.startswith("https:"))
+    opener = _build_opener(url.startswith("https:"), source_host)
     try:
         request = urllib.request.Request(url, body, {"Content-Type": "application/octet-stream"})
         if token is not None:

@@ -19,12 +19,14 @@ from quakemesh.http.listener import build_bind_error
 from quakemesh.member.address_store import maintain_addresses, read_peer_addresses
 from quakemesh.member.environment import Environment
 from quakemesh.member.epoch_store import read_epoch_changes, store_epoch_changes
+from quakemesh.member.ipv6 import Ipv6Socket, open_ipv6_socket
 from quakemesh.member.reachability_monitor import ReachabilityMonitor
 from quakemesh.mesh.clock import STEP_CHECK_INTERVAL_S, Instant
 from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.mesh.transport.inbox import DATAGRAM_COUNT_MAX, Inbox
 from quakemesh.protocol.alerts import EpochChange
+from quakemesh.protocol.frames import is_ipv6
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.reachability import PROBE_PREFIX
 from quakemesh.protocol.roster import Address, Roster
@@ -88,6 +90,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self.reachability_monitor = ReachabilityMonitor(node)
         self.received_rosters: asyncio.Queue[list[Block]] = asyncio.Queue(1)
         self._socket = udp_socket
+        self._ipv6_socket: Ipv6Socket | None = None
         self._inbox = Inbox()
         self._batch_handle: asyncio.Handle | None = None
         self._socket_poll = select.poll()
@@ -107,6 +110,17 @@ class MeshEndpoint(asyncio.DatagramProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.DatagramTransport, transport)
+
+    def enable_ipv6(self, port: int) -> bool:
+        self._ipv6_socket = open_ipv6_socket(port, _RECEIVE_BUFFER_BYTES, self.datagram_received)
+        if self._ipv6_socket is not None:
+            self._socket_poll.register(self._ipv6_socket.socket, select.POLLIN)
+        return self._ipv6_socket is not None
+
+    def close_sockets(self) -> None:
+        self._transport.close()
+        if self._ipv6_socket is not None:
+            self._ipv6_socket.close()
 
     def start_node(self) -> None:
         """Earlier datagrams are dropped, because the owner of this endpoint could not act on an alert yet."""
@@ -170,7 +184,10 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self.execute_effects(self.node.receive_datagram(payload, source, self.read_clock()))
 
     def _send_datagram(self, datagram: Datagram) -> None:
-        if not self._transport.is_closing():
+        if is_ipv6(datagram.address):
+            if self._ipv6_socket is not None:
+                self._ipv6_socket.send_datagram(datagram.payload, datagram.address)
+        elif not self._transport.is_closing():
             self._transport.sendto(datagram.payload, datagram.address)
 
     def _schedule_timer(self) -> None:
@@ -234,10 +251,11 @@ async def open_endpoint(
         lambda: MeshEndpoint(node, udp_socket, environment, handle_effects), sock=udp_socket
     )
     bound_address = transport.get_extra_info("sockname")
-    jobs = [partial(maintain_addresses, node, config.peers_file, bound_address)]
+    has_ipv6_socket = bound_address[0] == "0.0.0.0" and endpoint.enable_ipv6(bound_address[1])
+    jobs = [partial(maintain_addresses, node, config.peers_file, bound_address, has_ipv6_socket)]
     if is_gateway:
         jobs.append(partial(store_epoch_changes, node.chain, config.epochs_file))
-    elif config.registrar_url is not None:
+    if config.registrar_url is not None:
         jobs.append(partial(endpoint.reachability_monitor.run_checks, config.registrar_url, bound_address[1]))
     tasks = [asyncio.create_task(run_with_restart(job)) for job in jobs]
     try:
@@ -246,5 +264,5 @@ async def open_endpoint(
     finally:
         for task in tasks:
             task.cancel()
-        transport.close()
+        endpoint.close_sockets()
         environment.observer.on_stopped(node.counters)

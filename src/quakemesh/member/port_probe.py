@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from quakemesh.http.client import send_request
+from quakemesh.member.ipv6 import find_source_host
 from quakemesh.protocol.reachability import (
     PORT_PROBE_PATH,
     PROBE_TOKEN_BYTES,
@@ -34,12 +35,24 @@ class ProbeResult(NamedTuple):
     open_port: int | None
 
 
-def probe_ports(registrar_url: str, ports: Sequence[int], receive_probe: ReceiveProbe) -> ProbeResult:
+def find_source_hosts(registrar_url: str) -> tuple[str | None, str | None]:
+    """Return this machine's IPv4 and IPv6 addresses toward the registrar. Blocks."""
+    host = urlsplit(registrar_url).hostname or ""
+    return find_source_host(host, socket.AF_INET), find_source_host(host, socket.AF_INET6)
+
+
+def probe_ports(
+    registrar_url: str, ports: Sequence[int], receive_probe: ReceiveProbe, source_host: str = "0.0.0.0"
+) -> ProbeResult:
     """Block until a probe arrives or all attempts have failed. Raises OSError without a valid response."""
     request = PortProbeRequest(secrets.token_bytes(PROBE_TOKEN_BYTES), tuple(dict.fromkeys(ports)))
     ports_by_probe = {request.encode_probe(port): port for port in request.ports}
     for _ in range(_ATTEMPT_COUNT):
-        body = send_request(registrar_url.rstrip("/") + PORT_PROBE_PATH, msgspec.msgpack.encode(request))
+        body = send_request(
+            registrar_url.rstrip("/") + PORT_PROBE_PATH,
+            msgspec.msgpack.encode(request),
+            source_host=source_host,
+        )
         try:
             host = msgspec.msgpack.decode(body, type=PortProbeResponse).host
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -10,7 +10,7 @@ import msgspec
 from nacl.signing import SigningKey
 
 from quakemesh.protocol.decoding import decode_untrusted
-from quakemesh.protocol.frames import Ipv4Address, Ipv4Host, Port
+from quakemesh.protocol.frames import IpAddress, IpHost, Port
 from quakemesh.protocol.keys import PublicKey, Signature, sign_value, verify_value
 
 PORT_PROBE_PATH = "/v1/port-probes"
@@ -32,17 +32,22 @@ class PortProbeRequest(msgspec.Struct, frozen=True):
 class PortProbeResponse(msgspec.Struct, frozen=True):
     """`host` is the source of the request, or None if other members could not use that address."""
 
-    host: Ipv4Host | None
+    host: IpHost | None
 
 
 class AddressReport(msgspec.Struct, frozen=True, array_like=True):
+    """If `is_secondary`, `address` is the IPv6 address of a member that is reachable by IPv4."""
+
     public_key: PublicKey
-    address: Ipv4Address
+    address: IpAddress
     is_reachable: bool
+    is_secondary: bool = False
 
 
-def encode_address_report(key: SigningKey, address: Ipv4Address, is_reachable: bool) -> bytes:
-    report = AddressReport(bytes(key.verify_key), address, is_reachable)
+def encode_address_report(
+    key: SigningKey, address: IpAddress, is_reachable: bool, is_secondary: bool = False
+) -> bytes:
+    report = AddressReport(bytes(key.verify_key), address, is_reachable, is_secondary)
     return msgspec.msgpack.encode((report, sign_value(key, _SIGNATURE_DOMAIN, report)))
 
 

@@ -5,6 +5,7 @@ lookup. The nodes of a cell share their relays, so addressing a whole cell needs
 """
 
 from functools import lru_cache
+from typing import cast
 
 import numpy as np
 
@@ -30,6 +31,7 @@ class RelayAssignment:
         self._roster = roster
         self.is_needed = not roster.is_reachable[roster.sensor_indexes].all()
         self._select_cell_relays = lru_cache(maxsize=1024)(self._compute_cell_relays)
+        self._select_ipv6_relays = lru_cache(maxsize=1024)(self._compute_ipv6_relays)
 
     def needs_relays(self, node_index: int) -> bool:
         """A reachable node has relays too, because its address can change. That of a gateway is fixed."""
@@ -38,7 +40,10 @@ class RelayAssignment:
     def select_relays(self, node_index: int) -> tuple[int, ...]:
         """The result may include `node_index`. It is empty unless `needs_relays`."""
         cell = self._roster.topology.get_cell(node_index) if self.is_needed else None
-        return () if cell is None else self._select_cell_relays(cell)
+        if cell is None:
+            return ()
+        is_ipv6_only = self._roster.is_ipv6_only(node_index)
+        return self._select_ipv6_relays(cell) if is_ipv6_only else self._select_cell_relays(cell)
 
     def select_fallback_relays(self, node_index: int) -> tuple[int, ...]:
         """Return at most two gateways, which find a node after all its relays have failed or moved."""
@@ -67,6 +72,19 @@ class RelayAssignment:
             return tuple(gateways[:_GATEWAY_COUNT] + homes)
         nodes = inside[:1] + outside + inside[1:]
         return tuple((nodes if len(nodes) > 1 else nodes + gateways[:1])[:RELAY_COUNT])
+
+    def _compute_ipv6_relays(self, cell: int) -> tuple[int, ...]:
+        """The homes without IPv4 need relays that are reachable by both protocols."""
+        roster, topology = self._roster, self._roster.topology
+        seed = int(topology.cell_members[cell][0])
+        cells = topology.district_cells[cast(int, topology.get_district(seed))]
+        candidates = np.concatenate(topology.cell_members[cells.start : cells.stop]), roster.gateway_indexes
+        homes, gateways = (
+            list(filter(roster.has_ipv6, self._shuffle_reachable(np.array(members, dtype=np.int64), seed)))
+            for members in candidates
+        )
+        first = gateways[:1] if len(roster.sensor_indexes) <= _GATEWAY_CLIENT_COUNT_MAX else []
+        return tuple(dict.fromkeys(first + homes + gateways))[:RELAY_COUNT]
 
     def _shuffle_reachable(self, members: IndexArray, seed: int, share: float = 1.0) -> list[int]:
         """Return about `share` of the reachable `members`, ordered by rendezvous hashing."""

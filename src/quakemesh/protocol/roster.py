@@ -17,7 +17,7 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from functools import cached_property
-from ipaddress import IPv4Address
+from ipaddress import IPv4Address, IPv6Address
 from pathlib import Path
 
 import msgspec
@@ -28,6 +28,7 @@ from numpy.typing import NDArray
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch
 from quakemesh.protocol.epoch_keys import build_key_ids
+from quakemesh.protocol.frames import is_ipv6
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.key_directory import KeyDirectory
 from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value
@@ -69,14 +70,16 @@ _RECORD = np.dtype(
         ("flags", "u1"),
     ]
 )
+_IPV6_RECORD = np.dtype([*_RECORD.descr, ("ipv6_host", "V16"), ("ipv6_port", "<u2")])
 _IDS = np.dtype([("node_id", f"S{ID_BYTES_MAX}"), ("site_id", f"S{ID_BYTES_MAX}")])
 
 
 class Member(msgspec.Struct, frozen=True):
-    """A sensor node, or a gateway (whose position is unused). `address` is an IPv4 address and UDP port.
+    """A sensor node, or a gateway (whose position is unused). `address` is an IP address and UDP port.
 
     A quarantined node logs, relays and sounds, but neither its picks nor its silence count as evidence.
-    `is_reachable` means that the member accepts unsolicited inbound UDP.
+    `is_reachable` means that the member accepts unsolicited inbound UDP by IPv4, and then `ipv6_address` is
+    where it does so by IPv6. Only the `address` of a home without IPv4 is an IPv6 address.
     """
 
     station: Station
@@ -86,6 +89,7 @@ class Member(msgspec.Struct, frozen=True):
     is_revoked: bool = False
     is_quarantined: bool = False
     is_reachable: bool = True
+    ipv6_address: Address | None = None
 
 
 class Roster:
@@ -98,8 +102,13 @@ class Roster:
         header.key_chain.verify_publication(trusted_key, header.version, "roster", digest, signature)
         self._header, self.digest, self.signature = header, digest, signature
         record_count = (len(content) - records_offset) // (header.record_bytes + _IDS.itemsize)
+        self.has_ipv6_members = header.has_ipv6_fields
         self._records: NDArray[np.void] = np.ndarray(
-            record_count, _RECORD, content, records_offset, strides=(header.record_bytes,)
+            record_count,
+            _IPV6_RECORD if header.has_ipv6_fields else _RECORD,
+            content,
+            records_offset,
+            strides=(header.record_bytes,),
         )
         self.data = data
         self.records_offset = records_offset
@@ -213,11 +222,27 @@ class Roster:
 
     def get_address(self, node_index: int) -> Address | None:
         port = int(self._records["port"][node_index])
-        return (str(IPv4Address(int(self._records["host"][node_index]))), port) if port else None
+        return (
+            (str(IPv4Address(int(self._records["host"][node_index]))), port)
+            if port
+            else self.get_ipv6_address(node_index)
+        )
+
+    def get_ipv6_address(self, node_index: int) -> Address | None:
+        if not self.has_ipv6(node_index):
+            return None
+        record = self._records[node_index]
+        return str(IPv6Address(bytes(record["ipv6_host"]))), int(record["ipv6_port"])
+
+    def has_ipv6(self, node_index: int) -> bool:
+        return self.has_ipv6_members and bool(self._records["ipv6_port"][node_index])
+
+    def is_ipv6_only(self, node_index: int) -> bool:
+        return self.has_ipv6(node_index) and not self._records["port"][node_index]
 
     def get_member(self, node_index: int) -> Member:
         record = self._records[node_index].item()
-        latitude, longitude, elevation_m, _, key, _, _, kind, flags = record
+        latitude, longitude, elevation_m, _, key, _, port, kind, flags, *_ = record
         node_id, site_id = self._ids[node_index].item()
         station = Station(node_id.decode(), site_id.decode(), latitude, longitude, elevation_m)
         return Member(
@@ -228,6 +253,7 @@ class Roster:
             is_revoked=kind == _REVOKED,
             is_quarantined=bool(flags & _QUARANTINED_FLAG),
             is_reachable=not flags & _UNREACHABLE_FLAG,
+            ipv6_address=self.get_ipv6_address(node_index) if port else None,
         )
 
     def find_index_by_key(self, public_key: bytes) -> int | None:
@@ -331,6 +357,7 @@ def build_roster(
             for epoch in root_epochs or (initial_epoch,)
         ),
         is_upgrade_finished=True,
+        has_ipv6_fields=records.dtype == _IPV6_RECORD,
         format_version=FORMAT_VERSION,
         revocation_signatures=tuple(
             sign_value(network_signing_key, REVOCATION_DOMAIN, (version, group))
@@ -386,16 +413,25 @@ def _validate_members(members: Sequence[Member]) -> None:
 def _build_records(members: Sequence[Member]) -> NDArray[np.void]:
     # A site is numbered after its first member, so that moving one member changes few records.
     site_indexes: dict[str, int] = {}
-    rows = []
+    rows, ipv6_rows = [], {}
     for node_index, member in enumerate(members):
         station = member.station
         site_index = site_indexes.setdefault(station.site_id, node_index)
         position = (station.latitude, station.longitude, station.elevation_m, site_index)
-        host, port = member.address or ("0.0.0.0", 0)
+        is_ipv6_only = member.address is not None and is_ipv6(member.address)
+        host, port = ("0.0.0.0", 0) if is_ipv6_only or member.address is None else member.address
+        if ipv6_address := member.address if is_ipv6_only else member.ipv6_address:
+            ipv6_rows[node_index] = IPv6Address(ipv6_address[0]).packed, ipv6_address[1]
         kind = _REVOKED if member.is_revoked else _GATEWAY if member.is_gateway else _SENSOR
-        flags = _QUARANTINED_FLAG * member.is_quarantined | _UNREACHABLE_FLAG * (not member.is_reachable)
+        flags = _QUARANTINED_FLAG * member.is_quarantined | _UNREACHABLE_FLAG * (
+            is_ipv6_only or not member.is_reachable
+        )
         rows.append((*position, member.public_key, int(IPv4Address(host)), port, kind, flags))
-    return np.array(rows, dtype=_RECORD)
+    if not ipv6_rows:
+        return np.array(rows, dtype=_RECORD)
+    return np.array(
+        [row + ipv6_rows.get(index, (b"", 0)) for index, row in enumerate(rows)], dtype=_IPV6_RECORD
+    )
 
 
 def _get_reachability(records: NDArray[np.void]) -> BoolArray:

@@ -63,6 +63,8 @@ class RosterHeader(msgspec.Struct, frozen=True):
     revocation_signatures: tuple[Signature, ...] = ()
     """One for each of `Roster.signed_revocations`."""
     root_key_ids: tuple[KeyIds, ...] = ()
+    has_ipv6_fields: bool = False
+    """Each record continues with an IPv6 address and port."""
 
     def build_detector_settings(self) -> DetectorSettings:
         """Ignore the settings of later releases."""

@@ -27,8 +27,8 @@ ROSTER_PATH = "/v1/roster"
 ROSTER_VERSION_PATH = "/v1/roster/version"
 ROSTER_EPOCHS_PATH = "/v1/roster/epochs"
 LOST_ROSTER_PATH = "/v1/lost-rosters"
-ROSTER_BYTES_MAX = 80 * 1024 * 1024
-"""`MEMBER_COUNT_MAX` members, and 15 MiB for the header."""
+ROSTER_BYTES_MAX = 88 * 1024 * 1024
+"""`MEMBER_COUNT_MAX` members, and 17 MiB for the header."""
 
 _BLOCK_BYTES = 8192
 HASH_BYTES = 8

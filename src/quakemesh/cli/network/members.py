@@ -30,6 +30,7 @@ from quakemesh.formats.atomic_file import stage_replacement
 from quakemesh.formats.csv_table import normalize_text, write_table
 from quakemesh.formats.stations_csv import STATION_COLUMNS
 from quakemesh.formats.timestamps import format_time
+from quakemesh.protocol.frames import format_address
 from quakemesh.seismology.types import Station
 
 _SECONDS_PER_DAY = 86_400
@@ -219,6 +220,6 @@ def _print_table(rows: list[tuple[str, ...]]) -> None:
 
 
 def _describe_entry(quarantined_site_ids: set[str], entry: Entry) -> tuple[str, str, str]:
-    address = "{}:{}".format(*entry.address) if entry.address else ""
+    address = format_address(entry.address) if entry.address else ""
     state = "quarantined" if entry.is_active_node_at(quarantined_site_ids) else entry.state
     return "gateway" if entry.is_gateway else "node", state, address

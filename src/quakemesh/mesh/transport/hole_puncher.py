@@ -44,7 +44,8 @@ class HolePuncher:
             self._validator.challenge_address(link, link.address)
 
     def handle_offer(self, link: Link, offer: AddressOffer, relay: int) -> None:
-        self._validator.challenge_address(link, offer.public_address)
+        for address in self._table.families.select_offered_addresses(link.peer, offer):
+            self._validator.challenge_address(link, address)
         if self.is_behind_own_router(offer.public_address) and offer.local_address != offer.public_address:
             # Many routers do not return a datagram from the LAN to the LAN (no hairpinning).
             self._validator.challenge_address(link, offer.local_address)
@@ -68,6 +69,8 @@ class HolePuncher:
         if validator.public_address is None:
             return
         self._extend_backoff(link)
-        offer = AddressOffer(validator.public_address, validator.local_address, needs_reply)
+        offer = AddressOffer(
+            validator.public_address, validator.local_address, needs_reply, self._table.families.ipv6_address
+        )
         request = RelayRequest(link.peer, self._table.encode_frame(link, offer), False, is_redundant)
         self._relay.send_request(request, dict.fromkeys(relays))

@@ -11,6 +11,7 @@ from nacl.signing import SigningKey
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.effects import Datagram
+from quakemesh.mesh.transport.address_families import AddressFamilies
 from quakemesh.mesh.transport.token_bucket import TokenBucket
 from quakemesh.mesh.transport.uplink import Uplink
 from quakemesh.protocol import wire
@@ -109,6 +110,7 @@ class LinkTable:
     ) -> None:
         self.roster = roster
         self.relay_assignment = RelayAssignment(roster)
+        self.families = AddressFamilies(roster, node_index)
         self.node_index = node_index
         self.clock = clock
         self.counters = counters
@@ -121,15 +123,23 @@ class LinkTable:
 
     def replace_roster(self, roster: Roster) -> None:
         """Close the links of revoked or replaced members, and adopt the changed addresses of `roster`."""
+        families = self.families
+        seed_addresses = {peer: families.get_seed_address(peer) for peer in self.links}
+        families.replace_roster(roster)
         for peer, link in list(self.links.items()):
             if peer >= len(roster) or roster.is_revoked(peer):
                 del self.links[peer]
             elif roster.get_public_key(peer) != self.roster.get_public_key(peer):
                 # A restored server has given the index to another member.
                 del self.links[peer]
-            elif (address := roster.get_address(peer)) != self.roster.get_address(peer):
+            elif (address := families.get_seed_address(peer)) != seed_addresses[peer] or (
+                link.address and not families.may_use_address(peer, link.address)
+            ):
                 link.set_address(address)
         self.roster, self.relay_assignment = roster, RelayAssignment(roster)
+
+    def select_relays(self, peer: int) -> tuple[int, ...]:
+        return self.families.select_relays(self.relay_assignment, peer)
 
     def open_link(self, peer: int) -> Link | None:
         """Return the link to `peer`, created if necessary, or None if `peer` has no valid key."""
@@ -191,7 +201,7 @@ class LinkTable:
         key = wire.derive_link_key(self._private_key, self.roster.get_public_key(peer))
         self.counters["computed.link_key"] += 1
         counter = self._rng.getrandbits(_SESSION_SHIFT - 1) << _SESSION_SHIFT
-        return Link(peer, key, self.roster.get_address(peer), counter, create_rate_limit())
+        return Link(peer, key, self.families.get_seed_address(peer), counter, create_rate_limit())
 
     def _store_link(self, link: Link) -> Link:
         self.links[link.peer] = link

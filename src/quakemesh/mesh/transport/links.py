@@ -124,7 +124,7 @@ class Links:
         table = self.table
         link = table.links.get(peer) if table.relay_assignment.is_needed else None
         return link is not None and not (
-            table.roster.is_reachable[peer] or link.has_direct_path(self._clock.monotonic)
+            table.families.is_reachable(peer) or link.has_direct_path(self._clock.monotonic)
         )
 
     def confirm_address(self, peer: int, address: Address) -> None:
@@ -153,7 +153,7 @@ class Links:
     def _select_paths(self, link: Link) -> list[int | None]:
         """Return the relays to send through, with None for the direct path."""
         table, now = self.table, self._clock.monotonic
-        is_reachable = bool(table.roster.is_reachable[link.peer])
+        is_reachable = table.families.is_reachable(link.peer)
         wait_s, timeout_s = max(0.0, now - link.unanswered_since), self.get_path_timeout_s(link.peer)
         miss_count = int(wait_s / max(_PATH_TIMEOUT_S_MIN, timeout_s))
         if not miss_count and link.has_direct_path(now):
@@ -163,7 +163,7 @@ class Links:
             return [link.relay, None] if may_be_open else [link.relay]
         if link.relay is None and is_reachable and not self._puncher.is_behind_own_router(link.address):
             return [None]
-        relays = dict.fromkeys((link.relay, *table.relay_assignment.select_relays(link.peer)))
+        relays = dict.fromkeys((link.relay, *table.select_relays(link.peer)))
         usable = [relay for relay in relays if relay not in (None, link.peer, table.node_index)]
         paths = [None, *usable] if is_reachable or link.has_direct_path(now) else [*usable, None]
         # The paths take turns at being first, so that a failed one is left even while no uplink is idle.

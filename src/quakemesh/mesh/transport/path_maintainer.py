@@ -52,6 +52,9 @@ class PathMaintainer:
     def set_local_address(self, address: Address | None) -> None:
         self._validator.local_address = address
 
+    def set_ipv6_address(self, address: Address | None) -> None:
+        self._table.families.ipv6_address = address
+
     def restore_addresses(self, addresses: Mapping[int, Address]) -> None:
         """Adopt an earlier boot's `export_addresses`. The roster may be newer, so both are tried."""
         for peer, address in islice(addresses.items(), REMEMBERED_PEER_COUNT_MAX):
@@ -151,7 +154,7 @@ class PathMaintainer:
         assignment, lookup_count = self._table.relay_assignment, 0
         for link in list(islice(reversed(self._table.links.values()), REMEMBERED_PEER_COUNT_MAX)):
             if link.needs_lookup and self._is_unanswered(link) and lookup_count < _LOOKUP_COUNT_MAX:
-                relays = assignment.select_relays(link.peer) + assignment.select_fallback_relays(link.peer)
+                relays = self._table.select_relays(link.peer) + assignment.select_fallback_relays(link.peer)
                 if self._puncher.start_exchange(link, relays):
                     link.needs_lookup = False
                     lookup_count += 1
@@ -171,9 +174,7 @@ class PathMaintainer:
                 continue
             is_known = now - link.direct_time < _ADDRESS_AGE_S_MAX
             self._next_lookup_times[peer] = (link.direct_time if is_known else now) + _ADDRESS_AGE_S_MAX
-            if not is_known and self._puncher.start_exchange(
-                link, table.relay_assignment.select_relays(peer)
-            ):
+            if not is_known and self._puncher.start_exchange(link, table.select_relays(peer)):
                 remaining_count -= 1
                 if not remaining_count:
                     return

@@ -79,6 +79,7 @@ class VirtualHost:
         self.node = MeshNode(self._roster, self._member, self._key, seed, self.stored_changes)
         if self._network.routers:
             self.node.paths.set_local_address(self._network.get_local_address(self._member))
+            self.node.paths.set_ipv6_address(self._network.get_ipv6_address(self._member))
             self.node.paths.restore_addresses(self.stored_addresses)
         self.boot_time = self._network.now
         self.apply_input(MeshNode.start)

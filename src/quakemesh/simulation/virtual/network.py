@@ -11,12 +11,14 @@ from functools import partial
 from typing import Literal
 
 from quakemesh.mesh.effects import Datagram
+from quakemesh.protocol.frames import is_ipv6
 from quakemesh.protocol.roster import Address
 from quakemesh.protocol.wire import DATAGRAM_BYTES_MAX
 from quakemesh.simulation.home_links import Router, UplinkQueue, build_public_host
 from quakemesh.simulation.scenario import LinkSpec
 
 _PORT = 7460
+_IPV6_EXTRA_HEADER = bytes(20)
 
 
 def build_address(member: int) -> Address:
@@ -103,6 +105,9 @@ class VirtualNetwork:
         self.sent_counts: Counter[int] = Counter()
         """The datagrams of each second, lost ones included."""
         self.routers: dict[int, Router] = {}
+        self.ipv6_firewalls: dict[int, Router] = {}
+        """One for each member that has IPv6. It filters like a router, and its `host` is the member's own."""
+        self.ipv6_only_members: set[int] = set()
         self.uplinks: dict[int, UplinkQueue] = {}
         self.drop_counts: Counter[int] = Counter()
         """The datagrams of each sender that found its uplink's queue full."""
@@ -131,17 +136,31 @@ class VirtualNetwork:
         host, port = self.get_local_address(member)
         return self.routers[member].host if member in self.routers else host, port
 
+    def get_ipv6_address(self, member: int) -> Address | None:
+        firewall = self.ipv6_firewalls.get(member)
+        return None if firewall is None else (firewall.host, self.get_local_address(member)[1])
+
     def transmit_datagram(self, sender: int, source: Address, datagram: Datagram) -> None:
         if len(datagram.payload) > DATAGRAM_BYTES_MAX:
             raise ValueError(f"{datagram.message_type} has {len(datagram.payload)} bytes")
         self.sent_counts[int(self.now)] += 1
-        if router := self.routers.get(sender):
+        payload = datagram.payload
+        if is_ipv6(datagram.address):
+            if (firewall := self.ipv6_firewalls.get(sender)) is None:
+                return
+            source = firewall.translate_outbound(
+                self.get_local_address(sender)[1], datagram.address, self.now
+            )
+            payload += _IPV6_EXTRA_HEADER
+        elif sender in self.ipv6_only_members:
+            return
+        elif router := self.routers.get(sender):
             source = build_lan_address(sender)
             if datagram.address != build_lan_address(datagram.peer):
                 source = router.translate_outbound(source[1], datagram.address, self.now)
         if (uplink := self.uplinks.get(sender)) is None:
             self._propagate_datagram(sender, source, datagram)
-        elif (queue_s := uplink.add_datagram(datagram.payload, self.now)) is None:
+        elif (queue_s := uplink.add_datagram(payload, self.now)) is None:
             self.drop_counts[sender] += 1
         else:
             self.schedule_call(
@@ -165,7 +184,13 @@ class VirtualNetwork:
 
     def _route_datagram(self, sender: int, source: Address, datagram: Datagram) -> None:
         router, address = self.routers.get(datagram.peer), self.get_local_address(datagram.peer)
-        if router is None or router is self.routers.get(sender):
+        if is_ipv6(source) or datagram.peer in self.ipv6_only_members:
+            firewall = self.ipv6_firewalls.get(datagram.peer)
+            is_delivered = (
+                firewall is not None
+                and firewall.translate_inbound(source, datagram.address, self.now) == address[1]
+            )
+        elif router is None or router is self.routers.get(sender):
             is_delivered = datagram.address == address
         else:
             is_delivered = router.translate_inbound(source, datagram.address, self.now) == address[1]
