@@ -120,6 +120,31 @@ There, the median alarm did not move. In the full run on 32 idle cores, it did. 
 
 The second run of `bc4d828` had the most contended host. These runs do not separate the product's gain from the stand-in's.
 
+### Against 47aefc2, with the same stand-in
+
+47aefc2 is the last commit before the alarms became later. The changes to `src` of `33613a7`, `3d3ce8b` and `feaf2d0` were applied to it, so both sides have all three speed-ups of the stand-in.
+Removing them from both sides would time the stand-in's synthesis and its scheduling weights, which no real node has. The run and the seed are those above, alternating, with 277,320 strongly shaken receivers.
+
+| | 47aefc2 with the speed-ups | `b04c730` |
+|---|---|---|
+| Alarmed after the S wave | 625; 1,220; 826 | **84; 57; 61** |
+| Of those, in the finite rupture | 550; 1,126; 772 | 16; 13; 18 |
+| First P to the alarm, p50, s | 1.90, 1.96, 2.11 | **1.66, 1.70, 1.69** |
+| p99, s | 2.79, 2.66, 2.68 | **2.25, 2.44, 2.35** |
+| First P to the last reachable node's first alert, worst quake, s | 3.93, 2.59, 2.38 | 1.73, 1.85, 1.79 |
+| First P to the first alert, median quake, s | 0.47, 0.50, 0.51 | **0.51, 0.63, 0.61** |
+| From a wave to its pick, p50, s | 0.43, 0.38, 0.36 | 0.34, 0.31, 0.32 |
+| Datagrams, millions | 1.36, 1.32, 1.29 | **1.61, 1.58, 1.60** |
+| CPU time of the run and its check, s | 3,121; 2,690; 2,748 | **3,278; 3,253; 3,254** |
+| Runs that passed every check | 3 | **2** |
+
+So the product alarms 0.3 s sooner than 47aefc2, and a thirteenth as many receivers after their S wave. It sends a fifth more datagrams, and the first alert of the M6 came 0.04 to 0.13 s later.
+The first run of 47aefc2 had the most contended host. Its checker has neither `strong_shaking` nor the deadlines for late warnings.
+
+The failed run had one `late_warning`. Every node that stayed reachable was warned within 1.8 s, so it concerned a subscriber, a gateway or a node that was offline. The run's files were not kept, and it was not traced.
+
+### What remains
+
 **An ordinary node's cost was not halved.** In simultaneous runs of 130 nodes, its time in a quake's first 14 s fell from 59.2 to 48.9 ms through the synthesis, the picker, the block path and the clocks.
 In another, the picker alone took it from 59.8 to 56.0, and the block path with the clocks to 53.3.
 
@@ -134,8 +159,22 @@ In another, the picker alone took it from 59.8 to 56.0, and the block path with 
 
 The rest is spread thinly over the mesh, the picker and the runtime. It would take fewer inputs, or compiled code, to remove much of it.
 
-| Considered | Why not |
+A second profile, of 250 ordinary nodes in two quakes, counted the inputs of the first 4 s. No function has over 7% of the time, and each input costs about four times as much as with warm caches.
+
+| Input | Count | µs each | ms |
+|---|--:|--:|--:|
+| Datagrams received, 5.8 of them announcements | 13.8 | 280 | 3.9 |
+| Blocks through the picker and the monitor | 10.2 | 345 | 3.5 |
+| Wake-ups for the mesh's timers | 11.2 | 161 | 1.8 |
+| Amplitude updates | 7.5 | 212 | 1.6 |
+| Picks, signed and sent | 1.1 | 441 | 0.5 |
+| The threads that write the pick log and the recording | | | 1.4 |
+
+| Tried or considered | Why not |
 |---|---|
+| Run the timers that a batch of datagrams has made due at once, and move the wake-up when its deadline is cancelled | In seven simultaneous pairs of runs, a node took 2% more time, which is within the noise. The mesh sent 6% more datagrams, and more in six pairs. Probably the millisecond of delay combines messages. |
+| Evaluate the alarm area at one position without NumPy | With cold caches and three zones, 45 µs instead of 138. That is 0.3 ms of a quake, for a second implementation of the formula. |
+| Keep each node's sample of the network's positions between versions | 0.1 ms by the profile, for up to 40 KB in each of 38,000 simulated nodes. |
 | Give nodes their precomputed picks | The stand-in would omit the product's picker. |
 | Fit the whitening filter less often | It changes the picks of aftershocks. |
 | Keep the file of fresh picks open | It saves two system calls, and the simulated disk's faults would miss it. |

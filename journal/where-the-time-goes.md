@@ -189,7 +189,7 @@ A third comparison reverted `33613a7`, `3d3ce8b` and `feaf2d0`, to show the prod
 | Runs that passed every check | 0 | **0** |
 
 So while the stand-in starves its nodes, the product gains about 0.2 s at the median, and nothing is shown for the alarms after the S wave, which stay above the 1,125 to 1,770 of 47aefc2.
-Neither earlier commit has been timed with the new stand-in, which would be the other fair comparison.
+With the new stand-in on both sides, 57 to 84 are alarmed after the S wave, against 625 to 1,220 at 47aefc2: see `node-cost.md`.
 
 ## Run 3: fewer writes, fewer datagrams, and a rule that waits for nobody
 
