@@ -15,10 +15,17 @@ from yarl import URL
 
 from quakemesh.errors import InputError
 from quakemesh.gateway.config import PushConfig, WebhookConfig
+from quakemesh.gateway.feed import PartnersUpdate
 from quakemesh.gateway.outputs import monitor
 from quakemesh.gateway.push import connection, routes, sender, shard
 from quakemesh.gateway.push.shard_file import ShardFile
-from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
+from quakemesh.gateway.push.subscriptions import (
+    PushSubscription,
+    SubscriptionStore,
+    compute_subscription_id,
+    find_push_service,
+    find_shard_index,
+)
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.seismology.alarm_area import compute_area_intensity
@@ -64,7 +71,9 @@ def network():
 def start_sender(exit_stack, tmp_path, caplog, monkeypatch):
     """Start a sender that has one request open per service, so that their order is fixed."""
 
-    async def start(services, devices, history=(), stream_count=1, timeout_s=2 * TIMEOUT_S, **fields):
+    async def start(
+        services, devices, history=(), stream_count=1, timeout_s=2 * TIMEOUT_S, roles=None, **fields
+    ):
         caplog.set_level(logging.INFO)
         monkeypatch.setattr(connection, "STREAM_COUNT", stream_count)
         monkeypatch.setattr(connection, "REQUEST_TIMEOUT_S", timeout_s)
@@ -72,7 +81,7 @@ def start_sender(exit_stack, tmp_path, caplog, monkeypatch):
         config = replace(config, **fields)
         await exit_stack.enter_async_context(catalog.serve_catalog())
         await save_devices(config, devices)
-        push_sender = Sender(replace(config, refresh_interval_s=0.1), 0)
+        push_sender = Sender(replace(config, refresh_interval_s=0.1), 0, roles=roles)
         for update in history:
             push_sender.publish(update)
         exit_stack.push_async_callback(cancel_task, asyncio.create_task(push_sender.run(lambda: None)))
@@ -148,6 +157,32 @@ async def test_nearest_area_is_first_and_a_stalled_service_delays_no_other(
         "/far",
         "/near",
     ]
+
+
+@pytest.mark.parametrize(
+    ("down_url", "expected_roles"), [("other", [0, 0, 1, 2]), ("partner-2", [0, 2, 0, 1])]
+)
+async def test_backups_follow_a_senders_own_recipients_unless_their_first_senders_domain_is_down(
+    network, start_receiver, start_sender, down_url, expected_roles
+):
+    def create_device(role, distance_index):
+        candidates = (f"{service.url}/{role}/{distance_index}/{number}" for number in itertools.count())
+        endpoint = next(
+            url for url in candidates if find_shard_index(compute_subscription_id(url), 3) == role
+        )
+        return Device(endpoint, LATITUDE + 0.05 * distance_index)
+
+    service = await start_receiver()
+    service.is_responsive.clear()
+    devices = [create_device(*item) for item in ((1, 0), (2, 1), (0, 2), (0, 3))]
+    roles = {0: frozenset(), 1: frozenset({"partner-1"}), 2: frozenset({"partner-2", "unwatched"})}
+    fields = {"gateway_url": "http://unused", "shard_count": 3, "shard_indexes": (0, 1, 2)}
+    push_sender, _ = await start_sender([service], devices, roles=roles, **fields)
+    push_sender.publish(network.issue_alert(magnitude=7.5))
+    await service.wait_for_requests(1)
+    push_sender.publish_update(PartnersUpdate(frozenset({down_url})))
+    service.is_responsive.set()
+    assert [int(item.path[1]) for item in await service.wait_for_requests(4)] == expected_roles
 
 
 async def test_resident_with_a_priority_code_precedes_nearer_subscriptions_from_many_networks(

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from quakemesh.catalog import push_changes
 from quakemesh.catalog.api import push_subscriptions
 from quakemesh.gateway.config import DomainConfig, GatewayConfig, PageConfig, UpstreamConfig
-from quakemesh.gateway.push.assignment import RANGE_COUNT, plan_senders
+from quakemesh.gateway.push.assignment import RANGE_COUNT, assign_ranges, plan_senders
 from quakemesh.gateway.push.shard import Shard
 from quakemesh.gateway.push.subscriptions import SubscriptionStore
 from support.gateway.push_devices import Device, create_push_setup
@@ -53,6 +53,19 @@ def test_every_subscription_has_senders_in_two_domains_and_keeps_one_when_a_gate
     assert all(set(new) - set(old) <= {"http://c/4"} for old, new in zip(before, after, strict=True))
     loads = Counter(url for urls in before for url in urls).values()
     assert len(loads) == 12 and max(loads) < 1.15 * 2 * RANGE_COUNT / 12
+
+
+def test_every_range_has_one_first_sender_whose_domain_its_backup_knows(tmp_path):
+    _, push = create_push_setup(tmp_path, SERVICE)
+    page = PageConfig(
+        domain=tuple(DomainConfig(name, (f"http://{name}1", f"http://{name}2")) for name in "abc")
+    )
+    config, roles = GatewayConfig(upstream=UpstreamConfig((), ""), page=page), defaultdict(list)
+    for url in page.peer_urls:
+        for index, first_urls in assign_ranges(replace(config, push=replace(push, gateway_url=url))).items():
+            roles[index].append((len(first_urls), first_urls, url))
+    for (_, no_urls, first_url), (_, first_urls, _) in (sorted(roles[index]) for index in range(RANGE_COUNT)):
+        assert (no_urls, first_urls) == (set(), {first_url[:-1] + "1", first_url[:-1] + "2"})
 
 
 @pytest.mark.parametrize(("gateway_count", "expected_count"), [(1, 1), (3, 2)])

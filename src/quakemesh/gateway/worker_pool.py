@@ -16,13 +16,14 @@ import socket
 import struct
 import sys
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from quakemesh.gateway.config import GatewayConfig, PushConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, LoadUpdate, SubmitOrder, Update
 from quakemesh.gateway.outputs.status import OutputStatus
+from quakemesh.gateway.push.assignment import RangeRoles
 from quakemesh.gateway.push.sender import PushSender, build_loading_status
 from quakemesh.gateway.worker import Worker
 from quakemesh.protocol.explanations import SignedExplanation
@@ -50,6 +51,7 @@ class PushJob:
     config: PushConfig
     shard_index: int
     shard_file: Path | None
+    roles: RangeRoles = field(hash=False)
 
 
 Job = StreamJob | PushJob
@@ -170,7 +172,7 @@ def _create_worker(job: Job) -> Worker | PushSender:
     if isinstance(job, StreamJob):
         return Worker(job.config, socket.socket(fileno=job.socket_descriptor), _write_to_parent)
     os.nice(_PUSH_NICENESS)  # Push takes seconds of CPU, and must not slow the streams on the same core.
-    return PushSender(job.config, job.shard_index, job.shard_file, _write_to_parent)
+    return PushSender(job.config, job.shard_index, job.shard_file, _write_to_parent, job.roles)
 
 
 def _write_to_parent(message: SignedOrder | SignedExplanation | OutputStatus | int) -> None:

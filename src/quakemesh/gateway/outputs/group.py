@@ -19,7 +19,7 @@ from quakemesh.gateway.outputs.ntfy_server import NtfyServer
 from quakemesh.gateway.outputs.output import Output, OutputContext
 from quakemesh.gateway.outputs.status import OutputStatus
 from quakemesh.gateway.outputs.webhook import WebhookOutput
-from quakemesh.gateway.push.assignment import plan_senders
+from quakemesh.gateway.push.assignment import assign_ranges, plan_senders
 from quakemesh.gateway.push.sender import build_loading_status
 from quakemesh.gateway.worker_pool import PushJob, WorkerPool
 from quakemesh.member.warning_store import LOAD_TIMEOUT_S, StoredWarnings, WarningStore
@@ -55,8 +55,9 @@ class OutputGroup:
             decode = msgspec.msgpack.Decoder(StoredOutputs).decode
             self._store = WarningStore(path, decode, self._restore_content, self._get_content, _WRITE_DELAY_S)
             self._context.mark_changed = self._store.mark_changed
+        roles = assign_ranges(config)
         self._push_jobs = [
-            PushJob(push, index, self._build_path(f"push-{index}.sqlite"))
+            PushJob(push, index, self._build_path(f"push-{index}.sqlite"), roles)
             for index, push in plan_senders(config).items()
         ]
         self._push_pools = [WorkerPool(self._push_jobs, self._handle_report)] if self._push_jobs else []

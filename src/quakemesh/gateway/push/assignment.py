@@ -13,6 +13,9 @@ from quakemesh.gateway.config import GatewayConfig, PushConfig
 
 RANGE_COUNT = 4096
 
+RangeRoles = dict[int, frozenset[str]]
+"""By range, the URLs of the first sender's domain. That set is empty where this gateway is the first."""
+
 
 def plan_senders(config: GatewayConfig) -> dict[int, PushConfig]:
     """Return the configuration of each sender process, by its shard index."""
@@ -22,7 +25,7 @@ def plan_senders(config: GatewayConfig) -> dict[int, PushConfig]:
         return dict.fromkeys(
             range(push.shard_count) if push.shard_indexes is None else push.shard_indexes, push
         )
-    parts = np.array_split(_list_ranges(config, push.gateway_url), config.worker_count or 1)
+    parts = np.array_split(list(assign_ranges(config)), config.worker_count or 1)
     return {
         index: replace(push, shard_count=RANGE_COUNT, shard_indexes=tuple(part.tolist()))
         for index, part in enumerate(parts)
@@ -30,7 +33,10 @@ def plan_senders(config: GatewayConfig) -> dict[int, PushConfig]:
     }
 
 
-def _list_ranges(config: GatewayConfig, own_url: str) -> list[int]:
+def assign_ranges(config: GatewayConfig) -> RangeRoles:
+    """Return this gateway's ranges, which are none without `push.gateway_url`."""
+    if config.push is None or config.push.gateway_url is None:
+        return {}
     urls = [url.rstrip("/") for url in config.page.peer_urls]
     digests = b"".join(hashlib.shake_128(url.encode()).digest(8 * RANGE_COUNT) for url in urls)
     scores = np.frombuffer(digests, ">u8").reshape(len(urls), RANGE_COUNT)
@@ -38,5 +44,8 @@ def _list_ranges(config: GatewayConfig, own_url: str) -> list[int]:
     domains = np.array(names if len(config.page.domain) > 1 else urls)
     firsts = scores.argmax(axis=0)
     seconds = np.where(domains[:, np.newaxis] == domains[firsts], 0, scores).argmax(axis=0)
-    own_index = urls.index(own_url.rstrip("/"))
-    return [int(index) for index in np.flatnonzero((firsts == own_index) | (seconds == own_index))]
+    own_index = urls.index(config.push.gateway_url.rstrip("/"))
+    domain_urls = [frozenset(np.compress(domains == domain, urls).tolist()) for domain in domains]
+    domain_urls[own_index] = frozenset()
+    own_ranges = np.flatnonzero((firsts == own_index) | (seconds == own_index)).tolist()
+    return {index: domain_urls[firsts[index]] for index in own_ranges}

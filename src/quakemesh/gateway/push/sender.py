@@ -14,9 +14,10 @@ from cachetools import LRUCache
 
 from quakemesh.gateway.api import AREA_SIZE_DEGREES, REPLAY_DURATION_S
 from quakemesh.gateway.config import PushConfig
-from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, Update
+from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, PartnersUpdate, Update
 from quakemesh.gateway.outputs.messages import Message
 from quakemesh.gateway.outputs.status import LOADING_PROBLEM, OutputStatus, ReportStatus
+from quakemesh.gateway.push.assignment import RangeRoles
 from quakemesh.gateway.push.notifications import (
     Notification,
     build_alert_notification,
@@ -24,8 +25,7 @@ from quakemesh.gateway.push.notifications import (
 )
 from quakemesh.gateway.push.refusals import RefusalMonitor
 from quakemesh.gateway.push.service import PushService
-from quakemesh.gateway.push.shard import Groups, Shard
-from quakemesh.gateway.push.subscriptions import Tier
+from quakemesh.gateway.push.shard import GroupKey, Groups, Shard
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.protocol.delivery_receipts import compute_receipt_weight
 from quakemesh.seismology.alarm_area import compute_area_intensity, merge_areas
@@ -62,19 +62,20 @@ class PushSender:
         shard_index: int,
         shard_file: Path | None = None,
         report_status: ReportStatus = lambda _status: None,
+        roles: RangeRoles | None = None,
     ) -> None:
         self._config = config
         self._shard_index = shard_index
         self._report_status = report_status
         self._state = FeedState()
-        self._shard = Shard(config, shard_index, shard_file, self._add_recipients)
+        self._shard = Shard(config, shard_index, shard_file, self._add_recipients, roles)
         self._signer = VapidSigner(config)
         self._refusals = RefusalMonitor(config, self._state, report_status)
         self._tasks = asyncio.TaskGroup()
         self._services: dict[str, PushService] = {}
         """By origin."""
         self._is_ready = False
-        self._areas: set[_Position] = set()
+        self._areas: dict[_Position, set[GroupKey]] = {}
         self._notifications: LRUCache[tuple[str, str], dict[_Position, Notification]] = LRUCache(
             3 * WARNING_COUNT_MAX
         )
@@ -84,6 +85,9 @@ class PushSender:
         self._state.apply_update(update)
         if isinstance(update, WarningState):
             self._plan_notifications(update, self._areas)
+        elif isinstance(update, PartnersUpdate):
+            for service in self._services.values():
+                service.set_down_urls(update.down_urls)
 
     async def run(self, on_ready: Callable[[], object]) -> None:
         """Send until cancelled."""
@@ -182,19 +186,21 @@ class PushSender:
         self._queue_notification(notification, area, self._shard.groups)
 
     def _queue_notification(self, notification: Notification, area: _Position, groups: Groups) -> None:
-        for origin, tier in itertools.product(self._services, Tier):
-            if recipients := groups.get((area, origin, tier)):
-                self._services[origin].queue_notification(notification, list(recipients.values()), tier)
+        for key in self._areas[area]:
+            if (recipients := groups.get(key)) and (service := self._services.get(key.origin)):
+                service.queue_notification(notification, list(recipients.values()), key)
 
     def _add_recipients(self, groups: Groups) -> None:
         self._adjust_services()
-        areas, now = {area for area, _, _ in groups}, get_uptime_s()
+        areas, now = {key.area for key in groups}, get_uptime_s()
+        new_areas = areas - self._areas.keys()
+        for key in groups:
+            self._areas.setdefault(key.area, set()).add(key)
         for notifications in dict(self._notifications).values():
             for area in areas & notifications.keys():
                 if now < notifications[area].deadline:
                     self._queue_notification(notifications[area], area, groups)
-        if new_areas := areas - self._areas:
-            self._areas |= new_areas
+        if new_areas:
             for state in filter(self._is_recent, self._state.warnings):
                 self._plan_notifications(state, new_areas, is_resumed=True)
 
@@ -214,8 +220,8 @@ class PushSender:
     def _adjust_services(self) -> None:
         """A wildcard in `service_origins` can match any number of origins, so only the largest are served."""
         counts = Counter[str]()
-        for (_, origin, _), recipients in self._shard.groups.items():
-            counts[origin] += len(recipients)
+        for key, recipients in self._shard.groups.items():
+            counts[key.origin] += len(recipients)
         origins = sorted(counts, key=lambda item: (item not in self._config.service_origins, -counts[item]))
         if len(origins) > _ORIGIN_COUNT_MAX:
             _logger.error("push endpoints have %d origins; the limit is %d", len(origins), _ORIGIN_COUNT_MAX)
@@ -225,6 +231,8 @@ class PushSender:
         for origin in served_origins:
             if origin not in self._services:
                 self._services[origin] = PushService(origin, self._signer, self._tasks, self._refusals)
+                if self._state.partners is not None:
+                    self._services[origin].set_down_urls(self._state.partners.down_urls)
             self._services[origin].adjust_connections(counts[origin])
 
     def _log_outcomes(self) -> None:

@@ -17,6 +17,7 @@ from quakemesh.gateway.push.connection import KEEPALIVE_INTERVAL_S, STREAM_COUNT
 from quakemesh.gateway.push.notifications import Notification
 from quakemesh.gateway.push.recipients import Recipient
 from quakemesh.gateway.push.refusals import RefusalMonitor
+from quakemesh.gateway.push.shard import GroupKey
 from quakemesh.gateway.push.subscriptions import Tier
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.uptime import get_uptime_s
@@ -32,15 +33,18 @@ _GONE_STATUSES = {HTTPStatus.NOT_FOUND, HTTPStatus.GONE}
 
 
 class _Job(NamedTuple):
-    """The first five fields order the queue. `sequence` is unique."""
+    """The first six fields order the queue. `sequence` is unique."""
 
     rank: int
     tier: Tier
+    is_backup: bool
+    """Whether another gateway, in a domain that is up, sends the same message to them first."""
     failure_count: int
     s_arrival_time: float
     sequence: int
     notification: Notification
     recipients: Iterator[Recipient]
+    group: GroupKey
 
 
 _Connection = Connection[tuple[_Job, Recipient]]
@@ -65,6 +69,7 @@ class PushService:
         self._refusals = refusals
         self._connection_tasks: list[asyncio.Task[None]] = []
         self._jobs: list[_Job] = []
+        self._down_urls: frozenset[str] = frozenset()
         self._sequence = itertools.count()
         self._has_jobs = asyncio.Event()
 
@@ -77,13 +82,31 @@ class PushService:
             self._connection_tasks.pop().cancel()
 
     def queue_notification(
-        self, notification: Notification, recipients: Iterable[Recipient], tier: Tier, failure_count: int = 0
+        self,
+        notification: Notification,
+        recipients: Iterable[Recipient],
+        group: GroupKey,
+        failure_count: int = 0,
     ) -> None:
         """Skips the recipients that `notification.progress` has."""
-        priority = (notification.rank, tier, failure_count, notification.s_arrival_time, next(self._sequence))
+        priority = (
+            notification.rank,
+            group.tier,
+            self._is_backup(group),
+            failure_count,
+            notification.s_arrival_time,
+        )
         pending = (item for item in recipients if not notification.progress.has_index(item.index))
-        heapq.heappush(self._jobs, _Job(*priority, notification, pending))
+        heapq.heappush(self._jobs, _Job(*priority, next(self._sequence), notification, pending, group))
         self._has_jobs.set()
+
+    def set_down_urls(self, down_urls: frozenset[str]) -> None:
+        """A gateway watches only its partners, so one that is down stands for its whole domain."""
+        self._down_urls = down_urls
+        self._jobs = sorted(job._replace(is_backup=self._is_backup(job.group)) for job in self._jobs)
+
+    def _is_backup(self, group: GroupKey) -> bool:
+        return bool(group.first_urls) and group.first_urls.isdisjoint(self._down_urls)
 
     async def _run_connection(self) -> None:
         with contextlib.closing(_Connection(self._origin)) as connection:
@@ -145,7 +168,7 @@ class PushService:
             backoff_s = min(_RETRY_DELAY_S_MIN * 2**job.failure_count, _RETRY_DELAY_S_MAX)
             delay_s = retry_after_s + backoff_s * random.uniform(0.5, 1.0)
             if get_uptime_s() + delay_s < job.notification.deadline:
-                retry = (job.notification, [recipient], job.tier, job.failure_count + 1)
+                retry = (job.notification, [recipient], job.group, job.failure_count + 1)
                 asyncio.get_running_loop().call_later(delay_s, self.queue_notification, *retry)
             else:
                 self.outcome_counts["expired or cancelled"] += 1

@@ -8,12 +8,14 @@ import sqlite3
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
 
 from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.outputs.errors import describe_error
+from quakemesh.gateway.push.assignment import RangeRoles
 from quakemesh.gateway.push.recipients import Progress, Recipient
 from quakemesh.gateway.push.shard_file import ShardFile
 from quakemesh.gateway.push.subscriptions import (
@@ -41,8 +43,14 @@ _FILE_ERRORS = (OSError, sqlite3.Error, msgspec.DecodeError)
 _decode_subscription = msgspec.json.Decoder(PushSubscription).decode
 
 
-GroupKey = tuple[tuple[float, float], str, Tier]
-"""The area, the origin of the push service, and the tier."""
+class GroupKey(NamedTuple):
+    """`origin` is the push service's. `first_urls` are as in `RangeRoles`."""
+
+    area: tuple[float, float]
+    origin: str
+    tier: Tier
+    first_urls: frozenset[str]
+
 
 Groups = dict[GroupKey, dict[int, Recipient]]
 """The inner keys are the recipients' indexes."""
@@ -59,7 +67,12 @@ class Shard:
     """Calls `on_added` with each page of recipients as it arrives, so that no alarm waits for the rest."""
 
     def __init__(
-        self, config: PushConfig, shard_index: int, path: Path | None, on_added: Callable[[Groups], None]
+        self,
+        config: PushConfig,
+        shard_index: int,
+        path: Path | None,
+        on_added: Callable[[Groups], None],
+        roles: RangeRoles | None = None,
     ) -> None:
         self.groups: Groups = defaultdict(dict)
         self.applied: defaultdict[str, AppliedTable] = defaultdict(lambda: AppliedTable(WARNING_COUNT_MAX))
@@ -69,6 +82,7 @@ class Shard:
         self.catalog_error: str | None = None
         self.file_error: str | None = None
         self._config = config
+        self._roles = roles or {}
         self._shard_index = shard_index
         self._ranges = frozenset((config.shard_indexes or ()) if config.gateway_url else [shard_index])
         """Of `config.shard_count`. A shard that was assigned by `plan_senders` consists of many."""
@@ -283,4 +297,5 @@ class Shard:
         """Raises ValueError if the configuration does not allow `subscription`."""
         validate_language(subscription.language)
         origin = find_push_service(self._config, subscription.endpoint)
-        return subscription.area, origin, get_tier(self._config, subscription)
+        first_urls = self._roles.get(find_shard_index(subscription.id, self._config.shard_count), frozenset())
+        return GroupKey(subscription.area, origin, get_tier(self._config, subscription), first_urls)
