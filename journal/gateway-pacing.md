@@ -1,40 +1,65 @@
-# A gateway measures its path
+# One congestion window for all of a worker's streams
 
 ## The problem
 
 Each stream has one packet in flight, so TCP slows none of them, and a gateway outwrites a slower link. A lost alarm waits 200 ms, and twice as long after each further loss.
 `writes_per_s_max` repaired that, but no operator knows the number, and it was off by default.
 
+## First design: probes (last present in de281db)
+
+Every full minute, each worker wrote a comment to half of its page streams, and set its rate from the host's retransmission counter. Behind a 150 Mbit/s link that gave a p99 of 0.67 to 1.09 s. It needed three repairs:
+
+1. A probe that shared the core with heartbeats was slower than an alarm, and found no limit.
+2. So did one on a contended core. The next quake met a faster core, and had a p99 of 1.18 s. Probes got 1.5 times an alarm's bytes.
+3. Dividing retransmissions by first copies counted the repeats' losses twice. Even then, one estimate was 21% low.
+
+It failed in the whole city ([run 3](where-the-time-goes.md)). Handshakes shared the core with the probes, and no quiet minute preceded the quakes. Gateways retransmitted 3.2 to 11% of their segments,
+against 0.3% with a fixed limit, and logged their lowest rate 72 times. That floor, 17,000 writes a second and core, was above the 15,000 that they reached, so it had not slowed them. It had failed to slow them.
+
+A window had been rejected without a trial, because phones delay their acknowledgements. **That was the wrong guess.** A bottleneck is a FIFO queue, so the *fastest* of a batch's 64 subscribers reports on it for all.
+
 ## The design
 
-Every full minute, each worker writes a comment to half of its page streams, as many as an alarm's first pass, and reads the host's retransmission counter a second later.
+A worker may have as many writes in flight as the path delivered within a target time: 1.25 times the idle round trip, plus 7 ms. It polls `SIOCOUTQ` only when that window is full.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Learn from what? | A silent burst | Drills are months apart. A real quake cuts the power of residents' routers, which looks like congestion, and would slow the aftershock's alarm. |
-| When? | On the network's minute, so that gateways behind one link probe together | Probing until converged: the last gateway would find the link empty. |
-| The signal | `RetransSegs`, against its share in the preceding minute | A window of unacknowledged bytes: phones delay acknowledgements for longer than a link's queue lasts. `TCP_INFO` of sampled sockets needs two calls for each. |
-| Recovery | A step that doubles with each lossless probe, in proportion to the streams | A factor keeps any unfairness between gateways for ever. |
+| The signal | Delay | Loss comes 200 ms late, and a quake's power cuts look the same. |
+| The idle round trip | Timing the first acknowledgement of one batch a second; the lowest eighth of 64 | TCP's smoothed estimate was 55 ms on a path of 0.1 ms, a minute after the handshakes, and the pass then retransmitted 6 packets a page. Its minimum omits delayed acknowledgements, and would throttle a city of phones (not built). |
+| The first window | One write a second for each stream, times the round trip | As a permanent minimum, it lost 30% on a link of 40% of that rate (model). |
+| No acknowledgement at all | The window doubles every 50 ms, from one round trip on | Doubling from the first poll lost 21% instead of 3% on the slowest link at 15 ms (model). |
+| Bursts | A delivery counts less the longer it exceeded the target | A burst passes the link at its full rate, so each worker took that for its share: 32% instead of 3% lost (model). |
+| Which streams are polled | All of the oldest batch, and 8 of the others | With 8 of each, subscribers that all delay by 0 to 200 ms held a fast path to a third of its rate (model). |
 
-The first three alternatives were not built.
+The model is `Link` in `tests/gateway/test_pacing.py`: four workers of 30,000 writes a second and 8,192 writes each, and a queue of 30 ms. Each cell has the seconds above the link's own time, or the loss.
 
-## What went wrong
-
-The link carries 46,900 packets of 400 bytes a second. Rates are the sums of four gateways.
-
-1. The first probe yielded after every batch and shared the core with heartbeats. It reached 30,000 to 36,000 a second, less than an alarm. It now goes through the alarms' loop.
-2. A probe on a contended core reached 37,000 and lost nothing. The next quake met a faster core, and had 0.73 retransmissions a page and a p99 of 1.18 s. Until a limit is found,
-   probes now have 1.5 times an alarm's bytes. On a link that limits packets, the first estimate is then too high, and the second corrects it.
-3. Dividing the retransmissions by the first copies alone counts the repeats' own losses twice. Probes of 55,000 and 65,000 gave limits of 40,600 and 30,000. As a share of all
-   transmissions, the same counters give 42,000 and 38,600. The comparison in [alarm-only-writes.md](alarm-only-writes.md) predates this repair; its limits were 40,600 to 43,900.
-   Two later first probes gave 36,800 and 41,300. The former is 21% low, and cost a p99 of 1.09 s; each further probe would have raised it.
+| Round trip; share that delays by up to 200 ms | 15,000 packets/s | 25,000 | 45,000 | 80,000 | One worker, no bottleneck |
+|---|--:|--:|--:|--:|--:|
+| 1 ms | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 |
+| 15 ms | **3% lost** | 0.3% lost | 0.01 | 0.01 | 0.03 |
+| 40 ms | **36% lost** | **26% lost** | 1% lost | 0.04 | 0.08 |
+| 10 ms; 90% | 2% lost | 0.00 | 0.01 | 0.01 | 0.01 |
 
 ## The gain
 
-With packed frames, this core is about as fast as the link, so pacing matters only in its fast minutes: unpaced, a slow core gave a p99 of 0.91 and 0.94 s with no
-retransmission, and a fast one the 1.18 s above.
+One core's 32,800 pages, on real sockets. The tunnel is a scratch program on the gateways' core that copies packets between two TUN devices, with queues of 500 packets and 12 µs of added work for each packet, to resemble
+the city's machines. Each row is one run.
+
+| Path | Pacing | p99, s | Retransmissions a page | Missed alarms |
+|---|---|---|---|---|
+| Tunnel, shortly after the last handshake | Probes | 7.84, 14.8 | 6.8, 6.3 | 1, 36 |
+| | Window | 2.37, 2.12 | 0.02, 0.00 | 0 |
+| 150 Mbit/s, imposed just before the quake | Window | 0.70, 0.78 | 0.00 | 0 |
+| 16,000 pages, 75 Mbit/s; 8 to 23 ms, and half delay by up to 160 ms | Window | 0.62 | 0.00 | 0 |
+
+The tunnel's 2.1 s are the core's own time for one write and one acknowledgement a page. Polling takes 2 to 3% of a pass.
+
+## Not done
+
+- **A shorter retransmission timeout** (`TCP_RTO_MIN_US`) needs Linux 6.15, and the window leaves almost nothing to retransmit.
+- **`TCP_THIN_LINEAR_TIMEOUTS`** would double the packets sent, during the pass, to subscribers who have lost their power (calculated).
 
 ## Limits
 
-A gateway is not paced until its first probe, at most a minute after it has 2,000 streams, nor on a path that narrows during a quake. A path that limits packets needs two probes. When a domain fails, the others keep their own
-rates, although its share of a common link is free: they cannot tell whether the link is common. That makes their pass a third longer.
+A policer that drops without queueing gives no signal, and a proxy acknowledges for the subscribers. Both need `writes_per_s_max`. A link with half of the recommended rate still loses packets if its queue is shorter than the round trip.
+While handshakes saturate a worker, it measures a round trip that is up to 25 ms too long, and allows a longer queue. That ends within 8 s of the last handshake.

@@ -55,6 +55,7 @@ CREATE_SILENT_STREAMS = """async () => {
   const modules = ["./gateways.js", "./stream.js", "./selectors.js"].map((name) => import(name));
   const [{ GatewayChoice }, { GatewayStream }, { selectStatus }] = await Promise.all(modules);
   const sources = [];
+  Math.random = () => 0.5;
   window.EventSource = class extends EventTarget {
     constructor() { super(); sources.push(this); }
     close() { this.isClosed = true; }
