@@ -2,12 +2,14 @@
 
 import itertools
 import math
+import zlib
 
 import pytest
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from quakemesh.mesh.clock import Instant
+from quakemesh.mesh.membership import roster_download
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.protocol import roster_datagrams
 from quakemesh.protocol.roster import REVOCATION_GROUP_SIZE, Roster, build_roster
@@ -83,6 +85,19 @@ def test_newcomer_gives_a_peer_that_does_not_know_it_only_the_changed_blocks():
     datagrams = send_message(nodes[RECEIVER], NEWCOMER, OFFER).datagrams
     assert exchange_datagrams(nodes, datagrams) == SECOND.data
     assert sum(len(datagram.payload) for datagram in datagrams) < len(SECOND.data) / 15
+
+
+def test_peer_fetches_only_the_changed_pages_of_a_large_roster(monkeypatch):
+    """With these blocks, the roster has as many as that of 130,000 members."""
+    monkeypatch.setattr("quakemesh.protocol.roster_transfer.BLOCK_BYTES", 64)
+    members = MEMBERS.copy()
+    members[500] = replace(members[500], address=SOURCE)
+    roster = sign_roster(members, version=2)
+    monkeypatch.setattr(roster_download, "decompress_block", zlib.decompress)
+    nodes = {RECEIVER: start_node(FIRST, RECEIVER), NEWCOMER: start_node(roster, NEWCOMER)}
+    datagrams = send_message(nodes[RECEIVER], NEWCOMER, RosterOffer.from_roster(roster)).datagrams
+    assert exchange_datagrams(nodes, datagrams) == roster.data
+    assert sum(len(datagram.payload) for datagram in datagrams) < len(roster.data) / 64 * 8 / 2
 
 
 @pytest.mark.parametrize(

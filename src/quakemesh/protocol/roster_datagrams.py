@@ -20,7 +20,7 @@ from quakemesh.protocol.key_chain import VERSIONS_PER_KEY, KeyChain, KeyRotation
 from quakemesh.protocol.keys import PUBLIC_KEY_BYTES, Signature
 from quakemesh.protocol.picks import NodeIndex, SafeInteger
 from quakemesh.protocol.roster import REVOCATION_DOMAIN, REVOCATION_GROUP_SIZE, Roster
-from quakemesh.protocol.roster_transfer import BLOCK_COUNT_MAX, HASH_BYTES
+from quakemesh.protocol.roster_transfer import BLOCK_BYTES, BLOCK_COUNT_MAX
 from quakemesh.protocol.wire import MESSAGE_DATAGRAM_BYTES_MAX
 
 DATAGRAM_TYPE = b"R"
@@ -30,19 +30,18 @@ SERVER_INDEX = 2**32 - 1
 """The sender index of the server, which authenticates with the network's key."""
 
 MANIFEST_INDEX = -1
-"""Names the block that consists of the hashes of all others."""
+"""Names `RosterBlocks.manifest`. The lower indexes name its pages, in order."""
 
-MANIFEST_BYTES_MAX = BLOCK_COUNT_MAX * HASH_BYTES
 FRAGMENT_BYTES = 1024
 EPOCH_PAGE_SIZE = 3
 REQUESTED_BLOCK_COUNT_MAX = 4
 OFFERED_ROTATION_COUNT_MAX = 8
 
 _NOTICE_ROTATION_COUNT_MAX = 4
-_FRAGMENT_COUNT_MAX = MANIFEST_BYTES_MAX // FRAGMENT_BYTES + 1
+_FRAGMENT_COUNT_MAX = BLOCK_BYTES // FRAGMENT_BYTES + 1
 _HEADER = struct.Struct(f"<cI{PUBLIC_KEY_BYTES}s")
 
-_BlockIndex = Annotated[int, Meta(ge=MANIFEST_INDEX, lt=BLOCK_COUNT_MAX)]
+_BlockIndex = Annotated[int, Meta(gt=-BLOCK_COUNT_MAX, lt=BLOCK_COUNT_MAX)]
 _Rotations = Annotated[tuple[KeyRotation, ...], Meta(max_length=OFFERED_ROTATION_COUNT_MAX)]
 
 

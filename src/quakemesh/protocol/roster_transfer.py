@@ -7,10 +7,11 @@ signature, so it does not have to trust the catalog.
 """
 
 import hashlib
+import math
 import zlib
 from collections.abc import Iterator
 from functools import cached_property
-from itertools import pairwise
+from itertools import islice, pairwise
 from typing import Annotated
 
 import msgspec
@@ -30,11 +31,13 @@ LOST_ROSTER_PATH = "/v1/lost-rosters"
 ROSTER_BYTES_MAX = 88 * 1024 * 1024
 """`MEMBER_COUNT_MAX` members, and 17 MiB for the header."""
 
-_BLOCK_BYTES = 8192
+BLOCK_BYTES = 8192
 HASH_BYTES = 8
+PAGE_HASH_COUNT = 120
+"""A page of the blocks' hashes fits one datagram."""
 _SIGNATURE_DOMAIN = "roster request"
 # Each of the three sections ends with a partial block.
-BLOCK_COUNT_MAX = ROSTER_BYTES_MAX // _BLOCK_BYTES + 3
+BLOCK_COUNT_MAX = ROSTER_BYTES_MAX // BLOCK_BYTES + 3
 
 Block = bytes | memoryview
 
@@ -49,6 +52,10 @@ class RosterRequest(msgspec.Struct, frozen=True, array_like=True):
     block_hashes: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=BLOCK_COUNT_MAX)]
 
 
+def compute_hash(data: Block) -> bytes:
+    return hashlib.blake2b(data, digest_size=HASH_BYTES).digest()
+
+
 class RosterBlocks:
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
@@ -56,24 +63,43 @@ class RosterBlocks:
     @cached_property
     def blocks(self) -> list[memoryview]:
         """Each section has blocks of its own, so that a change of its length does not shift the next one."""
-        roster, data = self._roster, memoryview(self._roster.data)
-        bounds = pairwise((0, roster.records_offset, roster.ids_offset, len(data)))
+        data = memoryview(self._roster.data)
         return [
-            section[offset : offset + _BLOCK_BYTES]
-            for section in (data[start:end] for start, end in bounds)
-            for offset in range(0, len(section), _BLOCK_BYTES)
+            section[offset : offset + BLOCK_BYTES]
+            for section in (data[start:end] for start, end in self._list_sections())
+            for offset in range(0, len(section), BLOCK_BYTES)
         ]
 
     @cached_property
     def hashes(self) -> tuple[bytes, ...]:
-        hashes = tuple(hashlib.blake2b(block, digest_size=HASH_BYTES).digest() for block in self.blocks)
+        hashes = tuple(map(compute_hash, self.blocks))
         self._roster.release_pages()
         return hashes
 
+    @cached_property
+    def pages(self) -> list[bytes]:
+        """The concatenated `hashes`. As with the blocks, each section has pages of its own."""
+        pages, hashes = [], iter(self.hashes)
+        for start, end in self._list_sections():
+            section = list(islice(hashes, math.ceil((end - start) / BLOCK_BYTES)))
+            starts = range(0, len(section), PAGE_HASH_COUNT)
+            pages += [b"".join(section[index : index + PAGE_HASH_COUNT]) for index in starts]
+        return pages
 
-def decompress_block(compressed: bytes, byte_count_max: int = _BLOCK_BYTES) -> bytes:
+    @cached_property
+    def manifest(self) -> bytes:
+        """A zero byte and the hashes of the blocks, or a one and those of the pages if there are many."""
+        is_paged = len(self.hashes) > PAGE_HASH_COUNT
+        return bytes([is_paged]) + b"".join(map(compute_hash, self.pages) if is_paged else self.hashes)
+
+    def _list_sections(self) -> list[tuple[int, int]]:
+        roster = self._roster
+        return list(pairwise((0, roster.records_offset, roster.ids_offset, len(roster.data))))
+
+
+def decompress_block(compressed: bytes) -> bytes:
     try:
-        return zlib.decompressobj().decompress(compressed, byte_count_max)
+        return zlib.decompressobj().decompress(compressed, BLOCK_BYTES)
     except zlib.error as error:
         raise VerificationError(f"malformed roster block: {error}") from error
 

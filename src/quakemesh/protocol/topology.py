@@ -7,7 +7,7 @@ unsolicited datagrams come first, one for each site; the others can hold a role 
 """
 
 from collections.abc import Iterator, Sequence
-from functools import cached_property, lru_cache
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,6 +27,7 @@ WITNESS_COUNT = 30
 _FRAGMENT_DISTRICT_COUNT_MIN = 6
 _FRAGMENT_DISTRICT_COUNT_MAX = 48
 _COVERAGE_RATIO = 1.6
+_DISTANCE_TOLERANCE = 1e-6  # 6 m, which exceeds the rounding errors of distances on the unit sphere.
 _GRID_DEPTH_MAX = 50  # 25 bisections per axis resolve about one meter.
 
 # Each role prefers a different part of the hash range, so a node rarely has two roles, and yet adding or
@@ -69,6 +70,18 @@ def _bisect_groups(
             stack += [(members[is_upper], depth + 1), (members[~is_upper], depth + 1)]
 
 
+def _select_nearby_cells(
+    centers: FloatArray, sizes: IndexArray, cells: range, node_count: float
+) -> IndexArray:
+    """Return a superset of the cells that are nearest to any of `cells`, and hold `node_count` nodes."""
+    distances = np.sqrt(np.maximum(0, 2 - 2 * centers @ centers[cells.start]))
+    radius = distances[cells].max() + _DISTANCE_TOLERANCE
+    reach = radius
+    while sizes[distances <= reach].sum() < node_count and reach < distances.max():
+        reach *= 2
+    return np.flatnonzero(distances <= reach + radius)
+
+
 class Topology:
     """Cell and district numbers are local to one roster version and never appear on the wire."""
 
@@ -100,6 +113,10 @@ class Topology:
             self.district_cells.append(range(first_cell, len(self.cell_members)))
         self.rank_aggregators = lru_cache(maxsize=4096)(self._rank_aggregators)
         self.rank_associators = lru_cache(maxsize=1024)(self._rank_associators)
+        # These take a second in a region, and a standby would first need them during a quake.
+        self._cell_centers = np.array([self._compute_center(members) for members in self.cell_members])
+        self._covered_cells = self._compute_coverage()
+        self.committee_ranking = self._rank_committee()
 
     def get_cell(self, node_index: int) -> int | None:
         """Return None for a gateway or a revoked member, or one that a later roster version adds."""
@@ -143,17 +160,16 @@ class Topology:
             districts[self._cell_districts[other]] = None
         return list(districts)
 
-    @cached_property
-    def committee_ranking(self) -> Ranking:
-        members = np.flatnonzero(self._node_cells >= 0)
-        cells = self._node_cells[members].astype(np.int64)
-        domains = (cells, np.array(self._cell_districts)[cells])
-        return self._rank_members(members, _COMMITTEE_POINT, domains, COMMITTEE_CANDIDATE_COUNT)
-
     @property
     def witnesses(self) -> Ranking:
         """The nodes that confirm a committee's epoch, and that are told of its successor at once."""
         return self.committee_ranking[:WITNESS_COUNT]
+
+    def _rank_committee(self) -> Ranking:
+        members = np.flatnonzero(self._node_cells >= 0)
+        cells = self._node_cells[members].astype(np.int64)
+        domains = (cells, np.array(self._cell_districts)[cells])
+        return self._rank_members(members, _COMMITTEE_POINT, domains, COMMITTEE_CANDIDATE_COUNT)
 
     def _rank_aggregators(self, cell: int) -> Ranking:
         return self._rank_members(self.cell_members[cell], _AGGREGATOR_POINT, [])
@@ -185,24 +201,20 @@ class Topology:
         order = order[np.argsort(is_deferred[order], kind="stable")]
         return tuple(members[order[:count]].tolist())
 
-    @cached_property
-    def _covered_cells(self) -> list[IndexArray]:
+    def _compute_coverage(self) -> list[IndexArray]:
         # Coverage has a minimum size, so that a small district at the edge of a large network is
         # never mistaken for a small network, in which fewer picks confirm a quake.
         sizes = np.array([len(members) for members in self.cell_members])
         centers = self._cell_centers
         coverage = []
         for cells in self.district_cells:
-            distances = -(centers @ centers[cells].T).max(axis=1)
-            distances[cells] = -np.inf
-            nearest = np.argsort(distances, kind="stable")
             node_count = max(self._district_size_max, _COVERAGE_RATIO * sizes[cells].sum())
+            candidates = _select_nearby_cells(centers, sizes, cells, node_count)
+            distances = -(centers[candidates] @ centers[cells].T).max(axis=1)
+            distances[(cells.start <= candidates) & (candidates < cells.stop)] = -np.inf
+            nearest = candidates[np.argsort(distances, kind="stable")]
             coverage.append(nearest[: np.searchsorted(np.cumsum(sizes[nearest]), node_count) + 1].copy())
         return coverage
-
-    @cached_property
-    def _cell_centers(self) -> FloatArray:
-        return np.array([self._compute_center(members) for members in self.cell_members])
 
     def _compute_center(self, members: IndexArray) -> FloatArray:
         """Return the unit vector from the center of the Earth to the mean position of `members`."""

@@ -179,10 +179,10 @@ class RosterExchange:
             if (contact.peer, block_index, 0) in self._sender:
                 continue
             has_tokens = [budget.has_token(table.clock.monotonic) for budget in budgets]
-            if block_index >= len(own.blocks) or not has_tokens[-1]:
+            if not (has_tokens[-1] and MANIFEST_INDEX - len(own.pages) <= block_index < len(own.blocks)):
                 return
             data = zlib.compress(
-                b"".join(own.hashes) if block_index == MANIFEST_INDEX else own.blocks[block_index]
+                own.blocks[block_index] if block_index >= 0 else (own.manifest, *own.pages)[~block_index]
             )
             parts = [data[start : start + FRAGMENT_BYTES] for start in range(0, len(data), FRAGMENT_BYTES)]
             for budget in budgets:
