@@ -33,8 +33,6 @@ from quakemesh.simulation.virtual.host import START_TIME
 from quakemesh.simulation.virtual.metered_host import MeteredHost
 from quakemesh.simulation.virtual.network import build_address
 
-IDLE_SECONDS = range(15, 30)
-QUAKE_SECONDS = range(30, 37)
 DEPTH_KM = 10.0
 P_FREQUENCY_HZ = 8.0
 RISE_S = 0.8
@@ -45,17 +43,21 @@ COLUMNS = (
 
 
 class City:
-    def __init__(self, node_count, magnitude, seed):
-        self.plan = Plan(RunSettings(Scenario(QUAKE_SECONDS.stop), node_count, "district", seed))
+    def __init__(self, node_count, magnitude, seed, quake_seconds):
+        self.idle_seconds, self.quake_seconds = (
+            range(quake_seconds.start // 2, quake_seconds.start),
+            quake_seconds,
+        )
+        self.plan = Plan(RunSettings(Scenario(quake_seconds.stop), node_count, "district", seed))
         addresses = [build_address(member) for member in range(len(self.plan.roster))]
         self.roster = Roster(self.plan.encode_roster(addresses), self.plan.network_key)
         city, rng = generate_city(node_count, "district", seed), np.random.default_rng(seed)
         center = [float(degrees) for degrees in CITY_PROJECTION.to_degrees(0.0, 0.0)]
-        quake = Quake(QUAKE_SECONDS.start, *center, DEPTH_KM, magnitude)
+        quake = Quake(quake_seconds.start, *center, DEPTH_KM, magnitude)
         quake_picks = generate_quake_picks(rng, city, quake, Crust())
         self.first_p_s = quake_picks.first_p_time
         self.quake_picks = merge_batches([quake_picks.p_picks, quake_picks.later_picks])
-        self.noise_picks = generate_background(rng, city, 0.0, QUAKE_SECONDS.stop)
+        self.noise_picks = generate_background(rng, city, 0.0, quake_seconds.stop)
         distances_km = np.hypot(city.east_km, city.north_km)
         self.peaks = city.amplification * compute_peak_acceleration(P_VERTICAL_SOIL, magnitude, distances_km)
 
@@ -83,7 +85,7 @@ def schedule_inputs(city, network, hosts):
                 network.schedule_call(pick.received_time, report)
 
 
-def measure_load(load):
+def measure_load(city, load):
     """Return the values of `COLUMNS`."""
 
     def read_second(second):
@@ -91,7 +93,9 @@ def measure_load(load):
         kilobytes = (load.byte_counts[second] + count * UDP_IP_HEADER_BYTES) / 1000
         return count, kilobytes, load.cpu_ns[second] / 1e7
 
-    idle, quake = (np.array(list(map(read_second, seconds))) for seconds in (IDLE_SECONDS, QUAKE_SECONDS))
+    idle, quake = (
+        np.array(list(map(read_second, seconds))) for seconds in (city.idle_seconds, city.quake_seconds)
+    )
     return [*idle.mean(axis=0), *quake.max(axis=0)]
 
 
@@ -106,13 +110,13 @@ def run_shard(city, shard, queues, results):
         if member_shards[member] == shard
     }
     schedule_inputs(city, network, hosts)
-    for second in range(QUAKE_SECONDS.stop):
+    for second in range(end_s := city.quake_seconds.stop):
         network.run_windows(second + 1)
         if shard == 0:
-            typer.echo(f"{time.strftime('%X')} simulated {second + 1} of {QUAKE_SECONDS.stop} s", err=True)
+            typer.echo(f"{time.strftime('%X')} simulated {second + 1} of {end_s} s", err=True)
     warning_times = {receipt.receiver_id: receipt.received_time for receipt in reversed(history.receipts)}
     versions = {(receipt.alert.event_id, receipt.alert.version) for receipt in history.receipts}
-    loads = {member: measure_load(host.load) for member, host in hosts.items()}
+    loads = {member: measure_load(city, host.load) for member, host in hosts.items()}
     counters = Counter()
     for host in hosts.values():
         counters.update(host.node.counters)
@@ -139,10 +143,19 @@ def print_results(city, loads, warning_times, versions, counters):
         print(f"| {role} | {len(rows)} |", *cells)
 
 
-def main(node_count: Annotated[int, typer.Option("--nodes")] = 3800, magnitude: float = 5.0, seed: int = 1):
+def main(
+    node_count: Annotated[int, typer.Option("--nodes")] = 3800,
+    magnitude: float = 5.0,
+    seed: int = 1,
+    origin_s: int = 30,
+    end_s: int = 37,
+):
     # A collection over all nodes' objects would be charged to the one node that it interrupts.
     gc.disable()
-    city, context = City(node_count, magnitude, seed), multiprocessing.get_context("fork")
+    city, context = (
+        City(node_count, magnitude, seed, range(origin_s, end_s)),
+        multiprocessing.get_context("fork"),
+    )
     shards = range(count_cores())
     queues, results = [[context.Queue() for _ in shards] for _ in shards], context.Queue()
     for shard in shards:
