@@ -64,13 +64,13 @@ def draw_residents(rng, city):
     return rng.choice(len(city.stations), _RESIDENT_COUNT)
 
 
-def build_rupture_case(rng, family, city, rupture, load_template):
+def build_rupture_case(rng, family, city, rupture, load_template, duration_s=DURATION_S):
     half_side_km = _PILOT_QUAKE_DISTANCE_KM if len(city.stations) == PILOT_NODE_COUNT else city.side_km / 2
     position_km = rng.uniform(-half_side_km, half_side_km, 2)
     if family == "outside":
         position_km[rng.integers(2)] = rng.choice([-1, 1]) * (half_side_km + rng.uniform(5.0, 80.0))
     quake = build_quake(city, position_km, rng.uniform(4.0, 16.0), rupture.magnitude)
-    return build_case(rng, city, [(rupture, quake)], DURATION_S, load_template)
+    return build_case(rng, city, [(rupture, quake)], duration_s, load_template)
 
 
 def draw_source(family, seed, magnitude):

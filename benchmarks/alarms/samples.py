@@ -58,12 +58,12 @@ def list_case_keys(split, node_count, rounds, families):
     return keys
 
 
-def build_sample_case(key):
+def build_sample_case(key, duration_s=cases.DURATION_S):
     """Return a `QuakeCase`, and the nodes at which its residents live."""
     name = f"{key.family} {key.split}".encode()
     rng = np.random.default_rng([key.seed, key.node_count, *name, key.placement])
     city = cases.draw_city(rng, key.node_count)
-    return _build_quake_case(rng, key, name, city), cases.draw_residents(rng, city)
+    return _build_quake_case(rng, key, name, city, duration_s), cases.draw_residents(rng, city)
 
 
 def impair_nodes(case, late_share, dead_share):
@@ -79,21 +79,21 @@ def impair_nodes(case, late_share, dead_share):
     return case._replace(picks=sort_picks(picks))
 
 
-def _build_quake_case(rng, key, name, city):
+def _build_quake_case(rng, key, name, city, duration_s):
     quantile = (np.random.default_rng([*name]).random() + key.seed * _GOLDEN_RATIO) % 1
     if key.family == "real":
         events = list_events(key.split)
         event = events[compute_event_weights(events).cumsum().searchsorted(quantile)]
         sources = [(event, locate_recorded_event(rng, city, event))]
-        return build_case(rng, city, sources, cases.DURATION_S, _load_template)
+        return build_case(rng, city, sources, duration_s, _load_template)
     magnitude = float(np.interp(quantile, (0, 1), cases.FAMILIES[key.family]))
     if key.family.startswith("generated"):
         seed = int(rng.integers(2**31))
         quake = replace(draw_quake(city, seed, EVENT_TIME), magnitude=magnitude)
-        return cases.build_generated_case(city, quake, seed, cases.DURATION_S)
+        return cases.build_generated_case(city, quake, seed, duration_s)
     seed = int(np.random.default_rng([key.seed, *name]).integers(2**31))
     rupture = cases.draw_source(key.family, seed, magnitude)
-    return cases.build_rupture_case(rng, key.family, city, rupture, _load_template)
+    return cases.build_rupture_case(rng, key.family, city, rupture, _load_template, duration_s)
 
 
 @lru_cache(maxsize=20_000)
