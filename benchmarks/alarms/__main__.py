@@ -10,22 +10,27 @@ import numpy as np
 import typer
 
 from benchmarks.alarms.cases import FAMILIES
-from benchmarks.alarms.fit import EARLIER_RULE, RuleTable
+from benchmarks.alarms.fit import encode_model, fit_model
 from benchmarks.alarms.mesh import run_mesh
 from benchmarks.alarms.noise import NOISE_OUTCOMES, count_noise_outcomes
-from benchmarks.alarms.recording import load_recording
-from benchmarks.alarms.samples import build_sample_case, impair_nodes, list_case_keys
+from benchmarks.alarms.recording import load_recordings
+from benchmarks.alarms.rule_table import RuleTable
+from benchmarks.alarms.samples import CaseKey, build_sample_case, impair_nodes, list_case_keys
 from benchmarks.alarms.scoring import Residents, build_truth, find_alarm_times
 from benchmarks.alarms.stages import print_stages
 from quakemesh.replay.engine import replay_picks
-from quakemesh.seismology.alarm_rule import DEFAULT_RULE
-from quakemesh.seismology.alarm_score import DEFAULT_SCORE_RULE
+from quakemesh.seismology.alarm_model import FEATURE_NAMES, WEIGHTS_PATH, forecast_onset_levels
 
 Sizes = Annotated[
-    list[str], typer.Option("--size", help="NODES:ROUNDS[:STEP], repeatable. Each round has every family.")
+    list[str],
+    typer.Option("--size", help="NODES:[FIRST-]END[:STEP], a range of rounds with every family. Repeatable."),
 ]
 Workers = Annotated[int, typer.Option("--workers")]
 Cache = Annotated[Path, typer.Option("--cache", help="A directory, valid for one picker and detector.")]
+NoiseSeeds = Annotated[int, typer.Option("--noise-seeds")]
+
+_FOLD_COUNT = 3
+_SOURCE_VARIANTS = {"lower_sigma_count": (0.35, 0.7, 1.2), "support_gain": (1e9,)}
 
 app = typer.Typer()
 app.command("stages")(print_stages)
@@ -35,46 +40,73 @@ def list_keys(split, sizes, families=tuple(FAMILIES)):
     """Keys with one source are adjacent, so that one worker runs the picker on its traces."""
     keys = []
     for size in sizes:
-        node_count, round_count, step, *_ = map(int, f"{size}:1".split(":"))
-        keys += list_case_keys(split, node_count, range(0, round_count, step), families)
+        node_count, bounds, step, *_ = f"{size}:1".split(":")
+        keys += list_case_keys(
+            split, int(node_count), range(*map(int, bounds.split("-")))[:: int(step)], families
+        )
     return sorted(keys, key=lambda key: (key.seed, key.family))
 
 
-def load_table(cache_directory, split, sizes, worker_count):
+def load_table(cache_directory, split, sizes, noise_seed_count, worker_count):
+    """Return the table, and the key of each of its cases."""
     cache_directory.mkdir(parents=True, exist_ok=True)
-    load, keys = partial(load_recording, cache_directory), list_keys(split, sizes)
+    keys = list_keys(split, sizes) + [CaseKey("noise", split, 0, seed) for seed in range(noise_seed_count)]
     with ProcessPoolExecutor(worker_count) as executor:
-        return RuleTable(list(executor.map(load, keys, chunksize=8)))
+        groups = list(executor.map(partial(load_recordings, cache_directory), keys, chunksize=8))
+    table = RuleTable([item for group in groups for item in group])
+    return table, [key for key, group in zip(keys, groups, strict=True) for _ in group]
+
+
+def print_alarms(name, table, times):
+    print(
+        f"\n{name}: cost {table.compute_cost_s(times):.3f} s\n\n{table.residents.format_table(times)}",
+        flush=True,
+    )
 
 
 @app.command("fit")
-def fit_rules(sizes: Sizes, cache_directory: Cache, worker_count: Workers = 4, needless_weight: float = 1.0):
-    """Print the best rules for the training cases, their cost and their alarms."""
-    table = load_table(cache_directory, "train", sizes, worker_count)
-    cost_s, *rules = table.fit_rules(worker_count, needless_weight)
-    print(f"{cost_s:.3f} s: {rules}\n\n{table.residents.format_table(table.find_alarm_times(*rules))}")
+def fit_forecast(
+    sizes: Sizes, cache_directory: Cache, noise_seed_count: NoiseSeeds = 600, worker_count: Workers = 4
+):
+    """Write the weights of the forecast from the first picks, and print the training cases' alarms."""
+    table, keys = load_table(cache_directory, "train", sizes, noise_seed_count, worker_count)
+    model = fit_model(table, np.arange(len(keys)), worker_count)
+    WEIGHTS_PATH.write_bytes(encode_model(model))
+    times = table.find_shaking_times(forecast_onset_levels(table.inputs, model))
+    print_alarms("Training", table, np.minimum(times, table.find_source_times()))
 
 
 @app.command("ablate")
-def print_ablations(sizes: Sizes, cache_directory: Cache, worker_count: Workers = 4):
-    """Print the test cases' alarms with each part of the rule left out."""
-    table = load_table(cache_directory, "test", sizes, worker_count)
-
-    def find_times(rule=DEFAULT_RULE, **score_fields):
-        return table.find_alarm_times(DEFAULT_SCORE_RULE._replace(**score_fields), rule)
-
-    for name, times in {
-        "The whole rule": find_times(),
-        "No fall with the frequency": find_times(frequency_exponent=0.0),
-        "No fall with the duration": find_times(duration_exponent=0.0),
-        "No raise for growth": find_times(growth_exponent=0.0),
-        "No onset level": find_times(onset_gain=0.0),
-        "No measured level": find_times(measured_gain=0.0),
-        "No source": table.find_shaking_times(DEFAULT_SCORE_RULE, DEFAULT_RULE),
-        "No limit by support": find_times(DEFAULT_RULE._replace(support_gain=1e9)),
-        "The earlier rule": table.find_source_times(EARLIER_RULE),
-    }.items():
-        print(f"\n{name}: cost {table.compute_cost_s(times):.3f} s\n\n{table.residents.format_table(times)}")
+def print_ablations(
+    sizes: Sizes,
+    cache_directory: Cache,
+    noise_seed_count: NoiseSeeds = 600,
+    worker_count: Workers = 4,
+    excluded_names: Annotated[list[str], typer.Option("--without", help="A feature. Repeatable.")] = (),
+):
+    """Cross-validate the fit on the training cases, and print their alarms with parts of the rule changed."""
+    table, keys = load_table(cache_directory, "train", sizes, noise_seed_count, worker_count)
+    folds, levels = np.array([key.seed % _FOLD_COUNT for key in keys]), np.zeros(len(table.measured_levels))
+    for fold in range(_FOLD_COUNT):
+        model = fit_model(table, np.flatnonzero(folds != fold), worker_count, excluded_names)
+        states, _ = table.list_states(np.flatnonzero(folds == fold))
+        levels[states] = forecast_onset_levels(table.inputs, model)[states]
+    shaking_times, source_times = table.find_shaking_times(levels), table.find_source_times()
+    onset_levels = np.exp(table.inputs.features[:, FEATURE_NAMES.index("onset_level")])
+    variants = {
+        "The whole rule": (shaking_times, source_times),
+        "No fitted factor": (table.find_shaking_times(onset_levels), source_times),
+        "No forecast from the first picks": (table.find_shaking_times(0.0), source_times),
+        "No source": (shaking_times, np.inf),
+    }
+    for name, values in _SOURCE_VARIANTS.items():
+        for value in values:
+            variants[f"{name} {value:g}"] = (
+                shaking_times,
+                table.find_source_times(**{name: value}),
+            )
+    for name, times in variants.items():
+        print_alarms(name, table, np.minimum(*times))
 
 
 def measure_case(shard_count, late_share, dead_share, key):

@@ -38,7 +38,7 @@ FAMILIES = {
 DURATION_S = 10.0
 PILOT_NODE_COUNT = 30
 
-_RESIDENT_COUNT = 200
+RESIDENT_COUNT = 200
 _SITE_DELAY_S = 0.2
 _PILOT_AREA_KM2 = 4.0
 _PILOT_QUAKE_DISTANCE_KM = 12.0
@@ -61,7 +61,7 @@ def draw_city(rng, node_count):
 
 
 def draw_residents(rng, city):
-    return rng.choice(len(city.stations), _RESIDENT_COUNT)
+    return rng.choice(len(city.stations), RESIDENT_COUNT)
 
 
 def build_rupture_case(rng, family, city, rupture, load_template, duration_s=DURATION_S):

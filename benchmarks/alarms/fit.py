@@ -1,224 +1,98 @@
-"""Applies any `ScoreRule` and `AlarmRule` to recordings, and searches for the best pair."""
+"""Fits the networks of `alarm_model` to the cost of the alarms, by Adam on a smoothed alarm threshold."""
 
 import multiprocessing
+from functools import partial
 
+import msgspec
 import numpy as np
-from scipy.optimize import differential_evolution
 
-from benchmarks.alarms.scoring import Residents
-from quakemesh.seismology.alarm_field import STRONG_AMPLITUDE_M_S2
-from quakemesh.seismology.alarm_rule import (
-    DEFAULT_RULE,
-    GROWTH_MAGNITUDE_MAX,
-    MAGNITUDES,
-    STORED_RULE,
-    compute_alarm_magnitude,
-    compute_level_forecast,
-)
-from quakemesh.seismology.alarm_score import DEFAULT_SCORE_RULE, ONSET_DURATION_S, compute_onset_level
-from quakemesh.seismology.geometry import compute_distance_km
-from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_peak_acceleration
-from quakemesh.seismology.types import LEVEL_MAX
+from quakemesh.seismology.alarm_model import FACTOR_MAX, FEATURE_NAMES
+from quakemesh.seismology.association.wave import compute_logistic
+from quakemesh.seismology.classification.model import Model
 
-BOUNDS = {
-    # With less, strong shaking could stay below `PEAK_LEVEL_MIN`.
-    "measured_gain": (1.0, 2.5),
-    "onset_gain": (1.0, 6.0),
-    "growth_exponent": (0.3, 1.0),
-    "corner_frequency_hz": (5.5, 10.0),
-    "frequency_exponent": (0.0, 3.0),
-    "duration_exponent": (0.0, 1.5),
-    "pivot_magnitude": (3.5, 4.4),
-    # The S wave is at least this much stronger than the P wave, also for residents outside the network.
-    "support_gain": (3.0, 8.0),
-    "depth_km": (4.0, 20.0),
-    "decay_exponent": (0.9, 2.0),
-}
+_NETWORK_COUNT, _HIDDEN_COUNT = 4, 12
+_STEP_COUNT, _BATCH_CASE_COUNT, _BATCH_RESIDENT_COUNT = 2000, 96, 64
+_LEARNING_RATE, _WEIGHT_DECAY = 0.02, 0.004
+# The width of the smoothed threshold at the first and the last step, in natural logarithms of a level.
+_THRESHOLD_WIDTHS = (0.6, 0.2)
+_LIMIT_QUANTILES = (0.002, 0.998)
 
-EARLIER_RULE = STORED_RULE._replace(support_gain=1e9)
-"""The source alone, as protocol 1 alarmed. No network may get more late or needless alarms than with it."""
-
-# The costs of an alarm after the S wave, and of a needless one, in seconds of delay.
-_LATE_COST_S = 6.0
-_NEEDLESS_COSTS_S = {"M2.5 to M3.5": 12.0, "M3.5 to M5": 2.0, "M5 to M6": 1.0, "real": 1.0}
-_DELAY_WEIGHTS = {"M6+": 0.45, "M6+, impulsive": 0.1, "M5 to M6": 0.1, "real": 0.25, "outside": 0.1}
-# The goal is a p99, so a delay beyond it counts this many times more.
-_GOAL_S, _EXCESS_DELAY_WEIGHT = 2.0, 2.0
-_DELAY_S_MAX = 6.0
-# The limits for late and for needless alarms, relative to `EARLIER_RULE`. With its own detector, that rule
-# had 0.5 to 0.95 times the late alarms on the training cases, and 1.1 to 1.3 times the needless ones.
-_EARLIER_RATIOS = np.array([0.6, 1.2])
-_TOLERATED_SHARE, _REGRESSION_COST_S = 0.002, 10.0
-
-_DISTANCE_STEP_KM, _TIME_STEP_S, _CODE_MAX = 0.25, 0.05, 255
-_DISTANCES_KM = np.concatenate([[0.0], np.geomspace(0.5, 400.0, 120)])
+_inputs = []
 
 
-def _compute_reach_km(accelerations):
-    """Return the distance up to which `accelerations` at `_DISTANCES_KM` alarm, or -1."""
-    return np.interp(-np.log(STRONG_AMPLITUDE_M_S2), -np.log(accelerations), _DISTANCES_KM, left=-1.0)
-
-
-_SOURCE_REACHES_KM = [
-    _compute_reach_km(compute_peak_acceleration(S_HORIZONTAL_SOIL, magnitude, _DISTANCES_KM))
-    for magnitude in MAGNITUDES
-]
-
-
-class RuleTable:
-    """The recordings in a form that gives all alarm times of a rule in a tenth of a second."""
-
-    def __init__(self, recordings):
-        self.residents = Residents([item.truth for item in recordings])
-        self._shape = len(recordings), len(recordings[0].truth.latitudes)
-        self._load_sources(recordings)
-        self._load_fields([item.field for item in recordings])
-        self._earlier_rates = self.residents.compute_rates(self.find_source_times(EARLIER_RULE))
-
-    def _load_sources(self, recordings):
-        self._sources = np.concatenate([item.sources for item in recordings])
-        self._source_cases = np.repeat(np.arange(len(recordings)), [len(item.sources) for item in recordings])
-        self._first_times = np.array([[item.sources[:, 0].min(initial=np.inf)] for item in recordings])
-        distances_km = [
-            compute_distance_km(rows[:, 1:2], rows[:, 2:3], truth.latitudes, truth.longitudes)
-            for truth, rows, _ in recordings
-        ]
-        self._source_distances_km = np.concatenate(distances_km).astype(np.float32)
-        accelerations = compute_peak_acceleration(
-            S_HORIZONTAL_SOIL, MAGNITUDES, *self._sources.T[6:, :, None]
+def fit_model(table, cases, worker_count, excluded_names=()):
+    """Return the `Model` for `cases` of `table`, given the alarms of the default source forecast."""
+    features = table.inputs.features
+    sample = features[table.inputs.base_levels > 0][::10]
+    limits = np.quantile(sample, _LIMIT_QUANTILES, axis=0).round(3)
+    mean, scale = sample.mean(axis=0), ~np.isin(FEATURE_NAMES, excluded_names) / sample.std(axis=0)
+    costs = table.compute_step_costs(table.find_source_times())
+    costs = costs[..., :_BATCH_RESIDENT_COUNT] * (costs.shape[2] / _BATCH_RESIDENT_COUNT)
+    _inputs[:] = table, ((features.clip(*limits) - mean) * scale).astype(np.float32), costs
+    with multiprocessing.get_context("fork").Pool(worker_count) as pool:
+        networks = pool.map(
+            partial(_fit_network, np.intersect1d(cases, table.list_active_cases())), range(_NETWORK_COUNT)
         )
-        self._support_gains = np.maximum.accumulate(accelerations, axis=1) / (self._sources[:, 5:6] + 1e-9)
-        self._support_gains = self._support_gains.astype(np.float32)
-
-    def _load_fields(self, fields):
-        """Sort the records by pick and the states by neighborhood, for running maxima over each."""
-        records, states, first_records, distances_km = [], [], [], []
-        width = max(field.first_records.shape[1] for field in fields)
-        record_count = neighborhood_count = 0
-        for case, field in enumerate(fields):
-            numbers = field.records[:, 0]
-            last_indexes = np.zeros(int(numbers.max()) + 1, int)
-            np.maximum.at(last_indexes, numbers[field.first_records].astype(int), field.first_records)
-            is_used = np.arange(len(numbers)) <= last_indexes[numbers.astype(int)]
-            order = np.flatnonzero(is_used)[numbers[is_used].argsort(kind="stable")]
-            indexes = np.zeros(len(numbers), np.int32)
-            indexes[order] = record_count + np.arange(len(order))
-            records.append(field.records[order])
-            order = field.states[:, 1].argsort(kind="stable")
-            padding = [(0, 0), (0, width - field.first_records.shape[1])]
-            first_records.append(indexes[np.pad(field.first_records[order], padding)])
-            offsets = (0, neighborhood_count, 0, 0)
-            states.append(np.column_stack([field.states[order] + offsets, np.full(len(order), case)]))
-            distances_km.append(field.distances_km - DEFAULT_RULE.radius_share * field.radii_km[:, None])
-            record_count += len(records[-1])
-            neighborhood_count += len(field.radii_km)
-        numbers, self._levels, peaks, self._frequencies_hz, durations_s = np.concatenate(records).T.copy()
-        self._pick_offsets = 10.0 * np.cumsum((np.diff(numbers, prepend=0) != 0) | (numbers == 0))
-        self._levels = self._levels.clip(1e-9)
-        self._record_levels = np.minimum(self._levels, peaks).clip(1e-9)
-        self._durations_s = durations_s.clip(ONSET_DURATION_S)
-        times, neighborhoods, self._measured_levels, ranks, cases = np.concatenate(states).T
-        self._neighborhoods, self._ranks, self._cases = np.array([neighborhoods, ranks, cases], int)
-        self._time_codes = np.round(times / _TIME_STEP_S).astype(np.uint8)
-        self._first_records = np.concatenate(first_records)
-        codes = np.ceil(np.concatenate(distances_km) / _DISTANCE_STEP_KM)
-        self._distance_codes = codes.clip(0, _CODE_MAX).astype(np.uint8)
-
-    def find_shaking_times(self, score_rule, rule):
-        frequencies_hz = self._frequencies_hz.clip(score_rule.corner_frequency_hz)
-        levels = compute_onset_level(
-            self._levels, self._record_levels, frequencies_hz, self._durations_s, score_rule
-        )
-        levels = np.maximum.accumulate(levels.clip(max=LEVEL_MAX) + self._pick_offsets) - self._pick_offsets
-        ordered = np.sort(levels.astype(np.float32)[self._first_records])
-        levels = ordered[np.arange(len(ordered)), -self._ranks]
-        levels = np.maximum(levels, score_rule.measured_gain * self._measured_levels).clip(max=LEVEL_MAX)
-        required_levels = STRONG_AMPLITUDE_M_S2 / compute_level_forecast(1.0, 0.0, _DISTANCES_KM, rule)
-        reaches_km = np.interp(levels, required_levels, _DISTANCES_KM, left=-1.0)
-        reaches_km = reaches_km.clip(max=np.interp(GROWTH_MAGNITUDE_MAX, MAGNITUDES, _SOURCE_REACHES_KM))
-        codes = np.floor(reaches_km / _DISTANCE_STEP_KM)
-        rows = _find_record_rows(codes, self._neighborhoods)
-        is_outside = self._distance_codes[self._neighborhoods[rows]] > codes[rows, None].astype(np.uint8)
-        time_codes = is_outside * np.uint8(_CODE_MAX) | self._time_codes[rows, None]
-        times = _TIME_STEP_S * self._reduce_cases(time_codes, self._cases[rows], _CODE_MAX)
-        # Only a confirmed quake alarms.
-        return np.maximum(np.where(times < _TIME_STEP_S * _CODE_MAX, times, np.inf), self._first_times)
-
-    def find_source_times(self, rule):
-        times, _, _, magnitudes, uncertainties, *_ = self._sources.T
-        limits = np.append(0.0, MAGNITUDES)[
-            np.count_nonzero(self._support_gains <= rule.support_gain, axis=1)
-        ]
-        magnitudes = np.minimum(compute_alarm_magnitude(magnitudes, uncertainties, rule), limits)
-        reaches_km = np.interp(magnitudes, MAGNITUDES, _SOURCE_REACHES_KM).astype(np.float32)
-        rows = reaches_km >= 0
-        is_inside = self._source_distances_km[rows] <= reaches_km[rows, None]
-        row_times = np.where(is_inside, times[rows, None].astype(np.float32), np.inf)
-        return self._reduce_cases(row_times, self._source_cases[rows], np.inf)
-
-    def find_alarm_times(self, score_rule, rule):
-        return np.minimum(self.find_shaking_times(score_rule, rule), self.find_source_times(rule))
-
-    def compute_cost_s(self, times, needless_weight=1.0):
-        """Every size of network counts the same."""
-        delays_s = times.clip(max=_DELAY_S_MAX)
-        delays_s += _EXCESS_DELAY_WEIGHT * (delays_s - _GOAL_S).clip(0)
-        mean_delays_s, cost_s = self.residents.compute_strong_means(delays_s), 0.0
-        for key, (late_share, needless_share) in self.residents.compute_rates(times).items():
-            weight, needless_cost_s = _DELAY_WEIGHTS.get(key[1], 0), _NEEDLESS_COSTS_S.get(key[1], 0)
-            cost_s += weight * (mean_delays_s[key] + _LATE_COST_S * late_share)
-            cost_s += needless_weight * needless_cost_s * needless_share
-            limits = _EARLIER_RATIOS * self._earlier_rates[key] + _TOLERATED_SHARE
-            excesses = np.subtract((late_share * bool(weight), needless_share), limits)
-            cost_s += _REGRESSION_COST_S * excesses.clip(0).sum()
-        return cost_s / len(np.unique(self.residents.node_counts))
-
-    def fit_rules(self, worker_count, needless_weight=1.0):
-        """Return the cost, the `ScoreRule` and the `AlarmRule`."""
-        with multiprocessing.get_context("fork").Pool(worker_count, _set_table, [self]) as pool:
-            result = differential_evolution(
-                _compute_cost_s,
-                list(BOUNDS.values()),
-                [needless_weight],
-                popsize=5,
-                maxiter=40,
-                tol=0.002,
-                polish=False,
-                rng=0,
-                updating="deferred",
-                workers=pool.map,
-            )
-        return result.fun, *build_rules(result.x)
-
-    def _reduce_cases(self, row_times, row_cases, default):
-        result = np.full(self._shape, default, np.float64)
-        cases, starts = np.unique(row_cases, return_index=True)
-        for case, rows in zip(cases, np.split(row_times, starts[1:]), strict=False):
-            result[case] = rows.min(axis=0)
-        return result
+    weights, biases, output_weights, output_biases = map(np.array, zip(*networks, strict=True))
+    # `Model` scales its inputs by `limits` instead.
+    biases += ((limits.mean(axis=0) - mean) * scale) @ weights
+    weights *= (scale * (limits[1] - limits[0]) / 2)[:, None]
+    layers = (
+        np.concatenate([weights, biases[:, None]], axis=1),
+        np.hstack([output_weights, output_biases])[..., None],
+    )
+    return Model(list(FEATURE_NAMES), limits, [layer.astype(float).round(4) for layer in layers])
 
 
-def build_rules(values):
-    fields = dict(zip(BOUNDS, np.round(values, 2).tolist(), strict=True))
-    return tuple(
-        rule._replace(**{name: value for name, value in fields.items() if name in rule._fields})
-        for rule in (DEFAULT_SCORE_RULE, DEFAULT_RULE)
+def encode_model(model):
+    limits = dict(zip(model.feature_names, model.limits.astype(float).round(3).T.tolist(), strict=True))
+    return (
+        msgspec.json.encode({"limits": limits, "layers": [layer.tolist() for layer in model.layers]}) + b"\n"
     )
 
 
-_tables = []
+def _fit_network(cases, seed):
+    rng, (_, features, costs) = np.random.default_rng(seed), _inputs
+    shapes = (features.shape[1], _HIDDEN_COUNT), _HIDDEN_COUNT
+    parameters = [*(rng.normal(0.0, 0.3, shape) for shape in shapes), np.zeros(_HIDDEN_COUNT), np.zeros(1)]
+    parameters = [item.astype(np.float32) for item in parameters]
+    means, squares = ([np.zeros_like(item) for item in parameters] for _ in range(2))
+    probabilities = np.sqrt(np.abs(costs).sum(axis=(1, 2), dtype=float)[cases])
+    probabilities /= probabilities.sum()
+    for step in range(1, _STEP_COUNT + 1):
+        batch, counts = np.unique(
+            rng.choice(len(cases), _BATCH_CASE_COUNT, p=probabilities), return_counts=True
+        )
+        case_weights = counts / probabilities[batch] / _BATCH_CASE_COUNT
+        width = np.interp(step, (0, _STEP_COUNT), _THRESHOLD_WIDTHS)
+        gradients = _compute_gradients(parameters, cases[batch], case_weights, width)
+        for parameter, mean, square, gradient in zip(parameters, means, squares, gradients, strict=True):
+            mean += 0.1 * (gradient - mean)
+            square += 0.01 * (gradient**2 - square)
+            direction = mean / (1 - 0.9**step) / (np.sqrt(square / (1 - 0.99**step)) + 1e-8)
+            parameter -= _LEARNING_RATE * (1 - step / _STEP_COUNT) * direction
+    return parameters
 
 
-def _set_table(table):
-    _tables.append(table)
-
-
-def _compute_cost_s(values, needless_weight):
-    (table,) = _tables
-    return table.compute_cost_s(table.find_alarm_times(*build_rules(values)), needless_weight)
-
-
-def _find_record_rows(codes, groups):
-    """Return the rows whose code is not negative, and exceeds all earlier ones of their group."""
-    highest = np.maximum.accumulate(codes + 2 * _CODE_MAX * groups)
-    return np.flatnonzero((np.diff(highest, prepend=-1) > 0) & (codes >= 0))
+def _compute_gradients(parameters, cases, case_weights, width):
+    """A resident's cost at a step depends only on the state that is nearest to alarming it."""
+    (table, features, costs), (weights, biases, output_weights, output_bias) = _inputs, parameters
+    states, indexes = table.list_states(cases)
+    sums = features[states] @ weights + biases
+    gates = compute_logistic(sums)
+    outputs = (sums * gates) @ output_weights + output_bias
+    onset_levels = table.inputs.base_levels[states] * np.exp(outputs.clip(-10.0, np.log(FACTOR_MAX)))
+    levels = np.maximum(onset_levels, table.measured_levels[states])
+    margins, rows = table.find_margins(states, indexes, np.log(levels + 1e-9), costs.shape[2])
+    spreads = 1 + (margins / np.float32(2 * width)) ** 2
+    slopes = costs[cases] / (spreads * spreads * spreads)
+    errors = -0.4 / width * np.bincount(rows.ravel(), slopes.ravel(), len(states)) * case_weights[indexes]
+    used = np.flatnonzero(errors * (levels == onset_levels) * (outputs < np.log(FACTOR_MAX)))
+    errors, sums, gates = errors[used], sums[used], gates[used]
+    hidden_errors = errors[:, None] * output_weights * gates * (1 + sums * (1 - gates))
+    return (
+        features[states[used]].T @ hidden_errors + _WEIGHT_DECAY * weights,
+        hidden_errors.sum(axis=0),
+        errors @ (sums * gates) + _WEIGHT_DECAY * output_weights,
+        errors.sum(keepdims=True),
+    )

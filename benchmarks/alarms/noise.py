@@ -1,6 +1,7 @@
 """Runs the noise of the detector's test cases through the forecast from the shaking."""
 
 from collections import Counter
+from itertools import takewhile
 
 import numpy as np
 
@@ -11,24 +12,28 @@ from quakemesh.seismology.quorum import select_quorum
 
 NOISE_OUTCOMES = ("Cases", "Widens a simultaneous quake", "Widens a recent quake", "Starts an event")
 
-_FIRST_SEED = 7_000_000
-_STEP_TIMES_S = np.arange(0.0, 25.0, 0.25).tolist()
+NOISE_STEP_TIMES_S = np.arange(0.0, 25.0, 0.25).tolist()
+
+_FIRST_SEEDS = {"test": 7_000_000, "train": 8_000_000}
+
+
+def iterate_noise_cases(split, seed):
+    return takewhile(lambda case: case.p_times is None, generate_cases(split, _FIRST_SEEDS[split] + seed))
 
 
 def count_noise_outcomes(seed):
-    counts = Counter()
-    for case in generate_cases("test", _FIRST_SEED + seed):
-        if case.p_times is not None:
-            break
-        counts.update((case.family, outcome) for outcome in _find_outcomes(case))
-    return counts
+    return Counter(
+        (case.family, outcome)
+        for case in iterate_noise_cases("test", seed)
+        for outcome in _find_outcomes(case)
+    )
 
 
 def _find_outcomes(case):
     field, monitor = ShakingField(case.stations, case.nodes), ShakingMonitor(case.stations)
     field.set_live(case.nodes, case.is_live)
     pending, outcomes = case.picks[::-1], {NOISE_OUTCOMES[0]}
-    for elapsed_s in _STEP_TIMES_S:
+    for elapsed_s in NOISE_STEP_TIMES_S:
         now = case.start_time + elapsed_s
         while pending and pending[-1].received_time <= now:
             field.add_observation(pending.pop().observation)

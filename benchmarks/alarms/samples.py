@@ -8,6 +8,10 @@ from msgspec.structs import replace
 
 from benchmarks.alarms import cases
 from benchmarks.quakes.records import compute_event_weights, list_events
+from quakemesh.replay.engine import ReceivedPick
+from quakemesh.seismology.classification.gates import FORGED_NODE_COUNT_MAX
+from quakemesh.seismology.picking.amplitude import UPDATE_DURATIONS_S
+from quakemesh.seismology.types import LEVEL_MAX, Observation, PhaseHint
 from quakemesh.simulation.accelerograms.cases import build_case, locate_recorded_event
 from quakemesh.simulation.accelerograms.picking import pick_template, sort_picks
 from quakemesh.simulation.accelerograms.traces import PRE_EVENT_S, TraceSource, count_samples
@@ -77,6 +81,24 @@ def impair_nodes(case, late_share, dead_share):
         if pick.received_time < end_times[pick.observation.node_index]
     )
     return case._replace(picks=sort_picks(picks))
+
+
+def forge_picks(picks, first_p_time, seed):
+    """Return `picks` with the first nodes replaced by stolen keys, which claim a large quake."""
+    rng = np.random.default_rng(seed)
+    nodes = dict.fromkeys(
+        pick.observation.node_index for pick in picks if pick.observation.arrival_time > first_p_time - 0.5
+    )
+    forged_nodes = list(nodes)[:FORGED_NODE_COUNT_MAX]
+    peak, level, first_share = np.exp(
+        rng.uniform(*np.log([(0.03, 0.1, 0.01), (2.0, LEVEL_MAX, 1.0)]))
+    ).tolist()
+    duration_s, frequency_hz = rng.choice(UPDATE_DURATIONS_S).item(), rng.uniform(2.0, 7.0)
+    fields = peak, 0.9, duration_s, peak, frequency_hz, first_share * peak, PhaseHint.P, level
+    forged = (
+        ReceivedPick(first_p_time, 0, Observation(node, first_p_time, *fields)) for node in forged_nodes
+    )
+    return sort_picks([*forged, *(pick for pick in picks if pick.observation.node_index not in forged_nodes)])
 
 
 def _build_quake_case(rng, key, name, city, duration_s):

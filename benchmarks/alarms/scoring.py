@@ -69,12 +69,12 @@ class Residents:
             np.array([[item.magnitude] for item in truths]),
         )
         self.node_counts = np.array([item.node_count for item in truths])
-        intensities, self._s_times = (
+        intensities, self.s_times = (
             np.array([item.intensities for item in truths]),
             np.array([item.s_times for item in truths]),
         )
-        self._is_strong, self._is_weak = intensities >= STRONG_INTENSITY_MIN, intensities < WEAK_INTENSITY_MAX
-        is_local = ~np.isin(families, ("real", "outside"))
+        self.is_strong, self.is_weak = intensities >= STRONG_INTENSITY_MIN, intensities < WEAK_INTENSITY_MAX
+        is_local = ~np.isin(families, ("real", "outside", "noise", "forged"))
         groups = {
             "M6+": is_local & (magnitudes >= 6) & (families != "impulsive-large"),
             "M6+, impulsive": families == "impulsive-large",
@@ -83,8 +83,10 @@ class Residents:
             "M2.5 to M3.5": is_local & (magnitudes < 3.5),
             "outside": families == "outside",
             "real": families == "real",
+            "noise": families == "noise",
+            "forged": families == "forged",
         }
-        self._rows = {
+        self.rows = {
             (node_count, group): np.flatnonzero(rows)
             for node_count in np.unique(self.node_counts).tolist()
             for group, is_member in groups.items()
@@ -93,13 +95,13 @@ class Residents:
 
     def compute_strong_means(self, values):
         """Return the mean of `values` over the strongly shaken residents, by node count and group."""
-        sums, counts = np.where(self._is_strong, values, 0).sum(axis=1), self._is_strong.sum(axis=1)
-        return {key: sums[rows].sum() / max(1, counts[rows].sum()) for key, rows in self._rows.items()}
+        sums, counts = np.where(self.is_strong, values, 0).sum(axis=1), self.is_strong.sum(axis=1)
+        return {key: sums[rows].sum() / max(1, counts[rows].sum()) for key, rows in self.rows.items()}
 
     def compute_rates(self, times):
         """Return the shares of late and of needless alarms, by node count and group."""
-        late_shares, shares = self.compute_strong_means(times > self._s_times), self._find_needless(times)
-        return {key: (late_shares[key], shares[rows].mean()) for key, rows in self._rows.items()}
+        late_shares, shares = self.compute_strong_means(times > self.s_times), self._find_needless(times)
+        return {key: (late_shares[key], shares[rows].mean()) for key, rows in self.rows.items()}
 
     def format_table(self, times):
         lines = [
@@ -108,8 +110,8 @@ class Residents:
         ]
         shares = self._find_needless(times)
         for key, (late_share, needless_share) in self.compute_rates(times).items():
-            rows, delays, late = self._rows[key], "", ""
-            if len(strong_times := times[rows][self._is_strong[rows]]):
+            rows, delays, late = self.rows[key], "", ""
+            if len(strong_times := times[rows][self.is_strong[rows]]):
                 quantiles = np.quantile(strong_times, (0.5, 0.9, 0.99), method="higher")
                 delays, late = "{:.2f} / {:.2f} / {:.2f}".format(*quantiles), f"{late_share:.1%}"
             cells = (*key, len(rows), delays, late, f"{needless_share:.1%}", f"{shares[rows].max():.0%}")
@@ -118,4 +120,4 @@ class Residents:
 
     def _find_needless(self, times):
         """Return the share of each case's residents that is alarmed below intensity III."""
-        return (np.isfinite(times) & self._is_weak).mean(axis=1)
+        return (np.isfinite(times) & self.is_weak).mean(axis=1)

@@ -1,15 +1,19 @@
 """The level of a neighborhood follows most of its sites, and nothing less."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from quakemesh.protocol.observations import pack_observation, unpack_observation
 from quakemesh.replay.engine import ReceivedPick, replay_picks
+from quakemesh.seismology import alarm_field
 from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, ShakingField
+from quakemesh.seismology.alarm_model import FACTOR_MAX
 from quakemesh.seismology.alarm_rule import forecast_shaking_area
-from quakemesh.seismology.alarm_score import DEFAULT_SCORE_RULE
+from quakemesh.seismology.alarm_score import MEASURED_GAIN
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import Observation, PhaseHint
 from tests.seismology.networks import ORIGIN_TIME, PROJECTION, build_stations, draw_stations, observe_wave
@@ -44,6 +48,10 @@ def add_triggers(field, nodes):
 
 def find_peaks(field, elapsed_s=1.1):
     return field.find_peaks(ORIGIN_TIME + elapsed_s, PEAK_LEVEL_MIN)
+
+
+def find_highest_level(field, elapsed_s):
+    return field.find_peaks(ORIGIN_TIME + elapsed_s, 1e-6)[0].level
 
 
 def list_nearest_nodes(stations, count):
@@ -149,7 +157,7 @@ def test_picks_without_updates_give_a_level_and_expire():
     field = build_field(draw_stations(8, 4.0))
     for node in range(8):
         field.add_observation(Observation(node, ORIGIN_TIME, 0.8, 0.9, phase_hint=PhaseHint.UNKNOWN))
-    assert find_peaks(field)[0].level == 0.8 * DEFAULT_SCORE_RULE.measured_gain
+    assert find_peaks(field)[0].level == 0.8 * MEASURED_GAIN
     assert find_peaks(field, 30.1) == []
 
 
@@ -181,7 +189,7 @@ def test_few_high_levels_among_the_first_picks_raise_no_onset_level():
     field, nodes = build_field(draw_stations(30, 2.0)), np.arange(30)
     add_triggers(field, nodes)
     add_onsets(field, nodes[::2], 2.0)
-    assert [peak.level for peak in find_peaks(field, 0.8)] == [0.1 * DEFAULT_SCORE_RULE.measured_gain]
+    assert find_highest_level(field, 0.8) <= 0.1 * MEASURED_GAIN
 
 
 @pytest.mark.parametrize(("node_count", "side_km", "is_noticed"), [(2400, 9.5, False), (30, 2.0, True)])
@@ -213,8 +221,8 @@ def test_high_frequency_shaking_is_strong_only_near_intensity_4_5(amplitude, fre
 
 def test_burst_at_a_fifth_of_the_sites_is_not_strong():
     field = build_field(draw_stations(90, 2.0))
-    add_shaking(field, range(18), 1.0)
-    assert [peak.is_strong for peak in find_peaks(field)] == [False]
+    add_shaking(field, range(18), 1.0, frequency_hz=5.0)
+    assert [peak.is_strong for peak in field.find_peaks(ORIGIN_TIME + 1.1, 1e-6)] == [False]
 
 
 @pytest.mark.parametrize("options", [{"frequency_hz": 12.0}, {"duration_s": 2.0}])
@@ -222,5 +230,29 @@ def test_fast_or_late_growth_forecasts_less(options):
     levels = []
     for field_options in ({}, options):
         add_onsets(field := build_field(draw_stations(30, 2.0)), range(30), 1.0, **field_options)
-        levels.append(find_peaks(field, 2.1)[0].level)
+        levels.append(find_highest_level(field, 2.1))
     assert levels[1] < 0.7 * levels[0]
+
+
+def test_stolen_keys_gain_at_most_the_largest_factor_whatever_the_model_returns(monkeypatch):
+    model = Mock(compute_log_odds=lambda features: np.full((len(features), 1), 50.0))
+    monkeypatch.setattr(alarm_field, "load_model", lambda _: model)
+    add_onsets(field := build_field(draw_stations(30, 2.0)), range(10), 2.5)
+    add_triggers(field, range(10, 30))
+    assert find_highest_level(field, 0.8) == pytest.approx(FACTOR_MAX * 0.01)
+
+
+@pytest.mark.parametrize(("frequency_hz", "is_wide"), [(4.0, True), (14.0, False)])
+def test_low_frequency_p_wave_forecasts_a_wide_alarm_before_it_is_strong(frequency_hz, is_wide):
+    field = build_field(draw_stations(480, 3.4))
+    for node in range(480):
+        field.add_observation(
+            Observation(node, ORIGIN_TIME, 0.1, 0.9, 0.5, 0.1, frequency_hz, 0.05, level=0.1)
+        )
+    assert (find_highest_level(field, 0.6) > 0.5) == is_wide
+
+
+@pytest.mark.parametrize(("recent_share", "expected_level"), [(0.1, 0.22), (1.0, 0.22 * MEASURED_GAIN)])
+def test_only_lasting_shaking_forecasts_more_than_its_measured_level(recent_share, expected_level):
+    add_shaking(field := build_field(draw_stations(30, 2.0)), range(30), 0.44, recent_share=recent_share)
+    assert find_highest_level(field, 1.1) == pytest.approx(expected_level)

@@ -68,7 +68,6 @@ def find_dense_alarm_times(monkeypatch, family, seed):
     return replay_case(family, "test", 1000, seed)
 
 
-@mark_open_fault("the magnitude rests mostly on the newest records, which are too short to show it")
 def test_dense_district_is_alarmed_before_the_s_wave(monkeypatch):
     truth, alarm_times = find_dense_alarm_times(monkeypatch, "large", 8)
     assert np.mean((alarm_times > truth.s_times)[truth.intensities >= 5]) < 0.1

@@ -1,6 +1,6 @@
 """The observed shaking of one district: the horizontal peak that each neighborhood's sites forecast.
 
-A neighborhood's level is the higher of two order statistics: of the onset levels of its first picks, and of
+A neighborhood's level is the higher of two: the forecast from its first picks, and an order statistic of
 the measured levels of its sites. Each needs more sites than one bus, one wrong gain or position, or the
 threat model's stolen keys can supply. Neither waits for a site whose reports are late or have ended.
 """
@@ -15,14 +15,23 @@ import numpy as np
 from cachetools import LRUCache
 
 from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity
+from quakemesh.seismology.alarm_model import (
+    FACTOR_MAX,
+    WEIGHTS_PATH,
+    OnsetInputs,
+    SiteValues,
+    compute_onset_inputs,
+    forecast_onset_levels,
+)
 from quakemesh.seismology.alarm_neighborhoods import (
     ANCHOR_SPACING_KM,
     group_sites,
     list_neighborhoods,
     sample_sites,
 )
-from quakemesh.seismology.alarm_score import compute_site_levels, get_level
+from quakemesh.seismology.alarm_score import MEASURED_GAIN, compute_onset_level, get_level
 from quakemesh.seismology.classification.gates import FORGED_NODE_COUNT_MAX
+from quakemesh.seismology.classification.model import load_model
 from quakemesh.seismology.geometry import LocalProjection, compute_distance_km, compute_median, unite_indexes
 from quakemesh.seismology.quorum import QUORUM_DISTANCE_KM_MAX, QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
 from quakemesh.seismology.types import (
@@ -32,6 +41,7 @@ from quakemesh.seismology.types import (
     FloatArray,
     IndexArray,
     Observation,
+    PhaseHint,
     ShakingPeak,
     StationTable,
 )
@@ -75,6 +85,7 @@ class ShakingField:
 
     def __init__(self, stations: StationTable, node_indexes: IndexArray) -> None:
         self._stations = stations
+        self._model = load_model(WEIGHTS_PATH)
         self._nodes = np.sort(node_indexes)
         _, first_rows, self._node_sites = np.unique(
             stations.site_index[self._nodes], return_index=True, return_inverse=True
@@ -89,8 +100,8 @@ class ShakingField:
         self._is_node_late = ~self._is_node_live
         # The last element of each site array pads the neighborhoods, and never picks.
         self._arrival_times = np.full(len(site_nodes) + 1, -math.inf)
-        self._values = np.zeros((4, len(site_nodes) + 1))
-        self._onset_levels, self._measured_levels, self._amplitudes, self._reported_levels = self._values
+        self._values = np.zeros((len(SiteValues._fields), len(site_nodes) + 1))
+        self._sites = SiteValues(*self._values)
         self._has_onset, self._is_strong = np.zeros((2, len(site_nodes) + 1), np.bool_)
         self._pick_numbers = np.zeros(len(site_nodes) + 1, np.int64)
         self._pick_count = 0
@@ -98,6 +109,9 @@ class ShakingField:
         """Without them, as in a plain picks file, nothing shows how long shaking lasts."""
         rows = list_neighborhoods(self._points)
         self._neighborhoods, self._blocks = sample_sites(rows, self._points), group_sites(rows, self._points)
+        points = np.append(self._points, np.nan)[self._neighborhoods]
+        self._centers = np.nanmean(points, axis=1)
+        self._radii_km = np.nanmax(np.abs(points - self._centers[:, None]), axis=1)
         self._anchors = self._points[self._neighborhoods[:, 0]]
         self._unalarmed_anchors: LRUCache[AlarmArea, BoolArray] = LRUCache(_CACHED_AREA_COUNT)
         self._observations: OrderedDict[tuple[int, float], Observation] = OrderedDict()
@@ -107,7 +121,20 @@ class ShakingField:
 
     def add_observation(self, observation: Observation) -> int | None:
         """Return the index of the site whose latest pick `observation` belongs to, if any."""
-        nodes, node_sites, arrival_times, onset_levels, measured_levels, amplitudes, levels = self._views
+        (
+            nodes,
+            node_sites,
+            arrival_times,
+            onset_levels,
+            measured_levels,
+            levels,
+            amplitudes,
+            _,
+            recent_peaks,
+            frequencies_hz,
+            durations_s,
+            _,
+        ) = self._views
         node, arrival_time = observation.node_index, observation.arrival_time
         if (row := bisect_left(nodes, node)) == len(nodes) or nodes[row] != node:
             return None
@@ -121,8 +148,11 @@ class ShakingField:
             self._start_pick(site, observation)
         elif not interval_s >= -_SUSTAINED_DURATION_S:
             return None
-        onset_level, measured_level = compute_site_levels(observation, level)
-        if onset_level > onset_levels[site]:
+        if (duration_s := observation.duration_s) >= durations_s[site]:
+            durations_s[site], frequencies_hz[site] = duration_s, observation.frequency_hz
+            recent_peaks[site] = observation.recent_amplitude
+        measured_level = level if level < observation.peak_amplitude else observation.peak_amplitude
+        if (onset_level := compute_onset_level(observation, level)) > onset_levels[site]:
             onset_levels[site] = onset_level
         if measured_level > measured_levels[site]:
             measured_levels[site] = measured_level
@@ -155,7 +185,10 @@ class ShakingField:
         # picks.
         self._arrival_times[ages_s < -WAVE_DURATION_S] = -math.inf
         has_pick = (ages_s >= -WAVE_DURATION_S) & (ages_s < PICK_AGE_S_MAX)
-        is_high = has_pick & (self._values[:2].max(axis=0) >= level_min)
+        base_levels = np.maximum(self._sites.onset_level, self._sites.peak)
+        is_high = has_pick & (
+            base_levels >= np.where(ages_s < WAVE_DURATION_S, level_min / FACTOR_MAX, level_min)
+        )
         if np.count_nonzero(is_high) < QUORUM_SITE_COUNT:
             return []
         is_live = self.find_live_sites()
@@ -164,9 +197,10 @@ class ShakingField:
         rows = np.flatnonzero(high_counts >= _count_required_sites(live_counts))
         if not len(rows):
             return []
-        site_levels = self._onset_levels, has_pick * self._measured_levels
+        site_levels = base_levels, has_pick * self._sites.measured_level
         selections = self.select_first_picks(rows, is_live, now), self.select_strongest(rows, is_live, now)
-        levels = np.array(list(map(select_levels, site_levels, selections)))
+        inputs, measured_levels = self.reduce_selections(rows, *selections, now)
+        levels = np.array([forecast_onset_levels(inputs, self._model), measured_levels])
         best_indexes, best_levels, anchors = levels.argmax(axis=0), levels.max(axis=0), self._anchors[rows]
         priorities = best_levels.clip(max=LEVEL_MAX) * (best_levels >= level_min)
         is_highest, is_candidate = np.arange(len(rows)) == best_levels.argmax(), priorities > 0
@@ -176,7 +210,10 @@ class ShakingField:
         while len(peaks) < count_max and priorities[index := priorities.argmax()]:
             best, level = best_indexes[index], best_levels.item(index)
             sites, selected = self._neighborhoods[rows[index]], selections[best].sites[index]
-            deciding_sites = selected[site_levels[best][selected] >= level]
+            selected_levels = site_levels[best][selected]
+            deciding_sites = selected[
+                selected_levels >= np.sort(selected_levels)[-selections[best].ranks[index]]
+            ]
             peak, center = self._build_peak(sites, deciding_sites, min(level, LEVEL_MAX), is_live, now)
             peaks.append(peak)
             priorities[np.abs(anchors - center) <= peak.radius_km + ANCHOR_SPACING_KM / 2] = 0.0
@@ -204,14 +241,32 @@ class ShakingField:
         return Selection(np.where(is_counted, first_sites, len(self._points)), ranks)
 
     def select_strongest(self, rows: IndexArray, is_live: BoolArray, now: float) -> Selection:
-        """Return the sites of the neighborhoods `rows`. An offline site counts only for its own level."""
-        levels = self._measured_levels * (now - self._arrival_times < PICK_AGE_S_MAX)
+        """Return the sites of the neighborhoods `rows`, highest first.
+
+        An offline site counts only for its own level.
+        """
+        levels = self._sites.measured_level * (now - self._arrival_times < PICK_AGE_S_MAX)
         sites = self._neighborhoods[rows]
         sites = np.take_along_axis(sites, (-levels[sites]).argsort(), axis=1)
         is_offline = ~is_live[sites]
         counts = (~is_offline).sum(axis=1, keepdims=True) + is_offline.cumsum(axis=1)
         is_enough = np.arange(1, sites.shape[1] + 1) >= _count_shaken_sites(counts)
         return Selection(sites, is_enough.argmax(axis=1) + 1)
+
+    def reduce_selections(
+        self, rows: IndexArray, first_picks: Selection, strongest: Selection, now: float
+    ) -> tuple[OnsetInputs, FloatArray]:
+        """Return the inputs of the forecast for the neighborhoods `rows`, and their measured levels."""
+        site_levels = self._sites.measured_level * (now - self._arrival_times < PICK_AGE_S_MAX)
+        levels = site_levels[strongest.sites[np.arange(len(rows)), strongest.ranks - 1]]
+        picks, has_pick = (
+            SiteValues(*self._values[:, first_picks.sites]),
+            first_picks.sites < len(self._points),
+        )
+        inputs = compute_onset_inputs(picks, has_pick, first_picks.ranks, levels, self._radii_km[rows])
+        # Thunder and sonic booms reach such levels too, so only lasting shaking is expected to grow.
+        is_lasting = self._is_strong[strongest.sites].sum(axis=1) >= strongest.ranks
+        return inputs, np.where(is_lasting, MEASURED_GAIN * levels, levels)
 
     def list_observations(self, peak: ShakingPeak, start_time: float) -> list[Observation]:
         """Return the picks since `start_time` that show shaking near `peak`, in order of arrival."""
@@ -226,6 +281,8 @@ class ShakingField:
         self._arrival_times[site], self._has_onset[site] = observation.arrival_time, observation.has_onset
         self._pick_count += 1
         self._pick_numbers[site], self._values[:, site], self._is_strong[site] = self._pick_count, 0.0, False
+        self._sites.first_peak[site] = observation.first_amplitude or observation.peak_amplitude
+        self._sites.is_s_wave[site] = observation.phase_hint is PhaseHint.S
 
     def _add_evidence(self, observation: Observation) -> None:
         key = observation.node_index, observation.arrival_time
@@ -266,7 +323,7 @@ class ShakingField:
             round(longitude, 3),
             round(float(np.abs(points - center).max()), 1),
             level,
-            np.sort(self._amplitudes[wave_sites]).item(-rank),
+            np.sort(self._sites.peak[wave_sites]).item(-rank),
             float(compute_median(deciding_times)),
             self._has_strong_shaking(sites, sites[in_wave], center, is_live, now),
             bool(np.count_nonzero(self._has_onset[wave_sites]) >= _ONSET_SITE_SHARE * len(wave_sites)),
@@ -286,17 +343,11 @@ class ShakingField:
             return False
         # Stolen keys can be most of one sparse neighborhood, but not of all the sites that a quake shakes.
         is_nearby = np.append(np.abs(self._points - center) <= _NEARBY_RADIUS_KM, False)
-        is_shaken = (ages_s < PICK_AGE_S_MAX) & (self._reported_levels >= _EVIDENCE_LEVEL_MIN)
+        is_shaken = (ages_s < PICK_AGE_S_MAX) & (self._sites.level >= _EVIDENCE_LEVEL_MIN)
         is_small = (
             np.count_nonzero(is_nearby & (is_live | is_shaken)) < FORGED_NODE_COUNT_MAX + QUORUM_NODE_COUNT
         )
         return bool(is_small or np.count_nonzero(is_nearby & is_shaken) >= _HONEST_SITE_COUNT)
-
-
-def select_levels(site_levels: FloatArray, selection: Selection) -> FloatArray:
-    """Return the level that the required number of sites has reached in each row of `selection`."""
-    ordered = np.sort(site_levels[selection.sites])
-    return ordered[np.arange(len(ordered)), -selection.ranks]
 
 
 def _count_shaken_sites(live_counts: IndexArray) -> IndexArray:

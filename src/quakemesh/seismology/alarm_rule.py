@@ -3,7 +3,7 @@
 The first half second of any quake looks alike, and most quakes are small, so an alarm for the first estimate
 would wake a city for an M3. As the waves rule out a small quake, the source's alarm widens quickly, until it
 allows for a rupture that is still growing. It never exceeds what the observed levels support. The forecast
-from the shaking needs no source at all. `benchmarks.alarms fit` gives the values.
+from the shaking needs no source at all. `benchmarks.alarms ablate` compares the values.
 """
 
 import math
@@ -39,6 +39,7 @@ _FORECAST_PER_PEAK_AMPLITUDE = 2.0
 # The rounding of a zone's center, and a margin for the step between its distances.
 _STRONG_MARGIN_KM = 1.5
 _CACHED_PEAK_COUNT = 128
+_NODE_COUNTS, _LOWER_SIGMA_COUNTS = (100, 1000, 38_000), (0.35, 0.5, 1.2)
 
 
 class AlarmRule(NamedTuple):
@@ -65,6 +66,12 @@ class AlarmRule(NamedTuple):
 DEFAULT_RULE = AlarmRule()
 # The stored alerts of protocol 1 have no area, and alarmed by this rule.
 STORED_RULE = AlarmRule(0.35, 3.96, 2.67, 1.94)
+
+
+def select_rule(node_count: int) -> AlarmRule:
+    """In a large network, the source adds little to the forecast from the shaking, so it waits longer."""
+    sigma_count = np.interp(math.log(max(1, node_count)), np.log(_NODE_COUNTS), _LOWER_SIGMA_COUNTS)
+    return DEFAULT_RULE._replace(lower_sigma_count=float(sigma_count))
 
 
 class Support(NamedTuple):
@@ -101,9 +108,11 @@ def measure_support(
     return Support(get_level(strongest[0]), float(compute_median(distances_km)))
 
 
-def forecast_source_area(solution: Solution, supports: Iterable[Support] | None = None) -> AlarmArea:
+def forecast_source_area(
+    solution: Solution, supports: Iterable[Support] | None = None, node_count: int = 0
+) -> AlarmArea:
     """Return the zone around the epicenter. The best of `supports`, if given, limits the magnitude."""
-    rule = STORED_RULE if supports is None else DEFAULT_RULE
+    rule = STORED_RULE if supports is None else select_rule(node_count)
     magnitude = float(compute_alarm_magnitude(solution.magnitude, solution.magnitude_uncertainty, rule))
     if supports is not None:
         limits = (_compute_supported_magnitude(support, solution.depth_km) for support in supports)

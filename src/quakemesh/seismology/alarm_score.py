@@ -2,17 +2,20 @@
 
 Nodes, aggregators and associators use the same function, so they agree on which reports can widen an alarm.
 It runs for every record, so it uses comparisons, which take a third of the time of `min` and `max`.
-`benchmarks.alarms fit` gives the values.
+`journal/alarm-from-first-picks.md` has the fit of the values.
 """
 
-from typing import NamedTuple, Protocol, TypeVar
+from typing import Protocol
 
-from quakemesh.seismology.types import LEVEL_MAX, FloatArray, PhaseHint
+from quakemesh.seismology.types import LEVEL_MAX, PhaseHint
 
-ONSET_DURATION_S = 0.5
+MEASURED_GAIN = 1.38
+"""The forecast of lasting shaking, relative to its *measured level*: the level without a raise for growth."""
+
+_ONSET_GAIN = 2.41
+_CORNER_FREQUENCY_HZ, _FREQUENCY_EXPONENT = 5.81, 2.37
+_ONSET_DURATION_S, _DURATION_EXPONENT = 0.5, 0.69
 _S_HINT = PhaseHint.S
-
-_Number = TypeVar("_Number", float, FloatArray)
 
 
 class Record(Protocol):
@@ -30,25 +33,6 @@ class Record(Protocol):
     def level(self) -> float: ...
 
 
-class ScoreRule(NamedTuple):
-    """The *measured level* is the reported one without its raise for growth. It counts `measured_gain` times.
-
-    The *onset level* is `onset_gain` times the measured level, times that raise to the power of
-    `growth_exponent`. A large quake's P wave is slow and grows at once, so the onset level falls with the
-    frequency above `corner_frequency_hz`, and with the record's duration, to the power of their exponents.
-    """
-
-    measured_gain: float = 1.38
-    onset_gain: float = 2.41
-    growth_exponent: float = 1.0
-    corner_frequency_hz: float = 5.81
-    frequency_exponent: float = 2.37
-    duration_exponent: float = 0.69
-
-
-DEFAULT_SCORE_RULE = ScoreRule()
-
-
 def get_level(record: Record) -> float:
     """Without a reported level, as in a plain picks file, the peak stands in for it."""
     level, peak_level = record.level, record.peak_amplitude
@@ -59,30 +43,24 @@ def get_level(record: Record) -> float:
 
 
 def compute_site_level(record: Record) -> float:
-    """Return the most that `record` can raise a neighborhood's level to."""
-    return min(max(compute_site_levels(record, get_level(record))), LEVEL_MAX)
+    """Return the level that `record` alone suggests for its neighborhood, which decides its urgency."""
+    level = get_level(record)
+    measured_level = MEASURED_GAIN * (level if level < record.peak_amplitude else record.peak_amplitude)
+    onset_level = compute_onset_level(record, level)
+    level = onset_level if onset_level > measured_level else measured_level
+    return level if level < LEVEL_MAX else LEVEL_MAX
 
 
-def compute_site_levels(record: Record, level: float) -> tuple[float, float]:
-    """Return the onset level and the measured level, each with its gain. `level` is from `get_level`."""
-    rule, frequency_hz, duration_s = DEFAULT_SCORE_RULE, record.frequency_hz, record.duration_s
-    measured_level, onset_level = level if level < record.peak_amplitude else record.peak_amplitude, 0.0
-    if record.level and measured_level:
-        frequency_hz = frequency_hz if frequency_hz > rule.corner_frequency_hz else rule.corner_frequency_hz
-        duration_s = duration_s if duration_s > ONSET_DURATION_S else ONSET_DURATION_S
-        onset_level = compute_onset_level(level, measured_level, frequency_hz, duration_s, rule)
-    return onset_level, rule.measured_gain * measured_level
+def compute_onset_level(record: Record, level: float) -> float:
+    """A large quake's P wave is slow and grows at once, so the result falls with frequency and duration.
 
-
-def compute_onset_level(
-    level: _Number, measured_level: _Number, frequency_hz: _Number, duration_s: _Number, rule: ScoreRule
-) -> _Number:
-    """`frequency_hz` is at least the rule's corner frequency, and `duration_s` at least 0.5."""
-    onset_level: _Number = (
-        rule.onset_gain
-        * measured_level
-        * (level / measured_level) ** rule.growth_exponent
-        * (rule.corner_frequency_hz / frequency_hz) ** rule.frequency_exponent
-        * (ONSET_DURATION_S / duration_s) ** rule.duration_exponent
-    )
-    return onset_level
+    `level` is from `get_level`.
+    """
+    if not (record.level and record.peak_amplitude):
+        return 0.0
+    level *= _ONSET_GAIN
+    if record.frequency_hz > _CORNER_FREQUENCY_HZ:
+        level *= (_CORNER_FREQUENCY_HZ / record.frequency_hz) ** _FREQUENCY_EXPONENT
+    if record.duration_s > _ONSET_DURATION_S:
+        level *= (_ONSET_DURATION_S / record.duration_s) ** _DURATION_EXPONENT
+    return level

@@ -71,9 +71,8 @@ class AreaPlanner:
     def forecast_source(self, solution: Solution, detections: Sequence[Detection]) -> AlarmArea:
         """The districts that reported first have the longest records, and so the highest levels."""
         supporting = detections[:_SUPPORTING_DETECTION_COUNT_MAX]
-        return forecast_source_area(
-            solution, (measure_support(self._stations, solution, item.observations) for item in supporting)
-        )
+        supports = (measure_support(self._stations, solution, item.observations) for item in supporting)
+        return forecast_source_area(solution, supports, len(self._stations.site_index))
 
     def add_source(
         self, alert: Alert, solution: Solution, detections: Sequence[Detection], now: float
