@@ -143,12 +143,15 @@ def _build_next_roster(
     if previous is None:
         return version, build()
     _validate_successor(network, previous, members)
-    candidate = Roster(build(previous.initial_epoch), previous.network_key)
+    build = partial(build, key_ids=dict(ChainMap(*map(get_appointed_key_ids, predecessors))))
+    content = build(previous.initial_epoch, root_epochs=previous.root_epochs)
+    candidate = Roster(content, previous.network_key)
     epoch, root_epochs = select_epochs(
         network, registry, predecessors, candidate, reset_committee, checkpoints
     )
-    key_ids = dict(ChainMap(*map(get_appointed_key_ids, predecessors)))
-    return version, build(epoch, root_epochs=root_epochs, key_ids=key_ids)
+    if (epoch, root_epochs) != (previous.initial_epoch, previous.root_epochs):
+        content = build(epoch, root_epochs=root_epochs)
+    return version, content
 
 
 def _round_positions(members: Iterable[Member]) -> list[Member]:
@@ -163,13 +166,14 @@ def _extend_timeline(previous: Roster | None, members: list[Member], is_shadow_m
         change_times.append(now)
     revocations = list(timeline.revocation_times)
     moves = [move for move in timeline.former_stations if now - move[1] < _FORMER_STATION_LIFETIME_S]
+    stations = [] if previous is None else previous.list_stations()
     for node_index, member in enumerate(members):
-        published = previous.get_member(node_index) if previous and node_index < len(previous) else None
-        if member.is_revoked and not (published and published.is_revoked):
+        published = stations[node_index] if node_index < len(stations) else None
+        if member.is_revoked and not (previous and previous.is_revoked(node_index)):
             revocations.append((node_index, now))
         # The rounding of release 0.1's exact positions is not a move, and must not keep them published.
-        if published and member.station not in (published.station, round_position(published.station)):
-            moves.append((node_index, now, round_position(published.station)))
+        if published and member.station != published and member.station != round_position(published):
+            moves.append((node_index, now, round_position(published)))
     return RosterTimeline(now, tuple(revocations), tuple(change_times), tuple(moves))
 
 
@@ -219,13 +223,13 @@ def _read_previous_roster(network: Network, registry: Registry) -> Roster | None
 
 
 def _validate_successor(network: Network, previous: Roster, members: list[Member]) -> None:
-    for node_index, published in enumerate(map(previous.get_member, range(len(previous)))):
+    for node_index in range(len(previous)):
         if (
             node_index >= len(members)
-            or members[node_index].public_key != published.public_key
-            or (published.is_revoked and not members[node_index].is_revoked)
+            or members[node_index].public_key != previous.get_public_key(node_index, allow_revoked=True)
+            or (previous.is_revoked(node_index) and not members[node_index].is_revoked)
         ):
             raise InputError(
                 f"the registry is older than {network.roster_file}, which differs in member "
-                f"{published.station.node_id!r}; use `quakemesh network restore`"
+                f"{previous.get_node_id(node_index)!r}; use `quakemesh network restore`"
             )

@@ -179,9 +179,11 @@ class Roster:
     @cached_property
     def topology(self) -> Topology:
         header = self._header
-        return _build_topology(
+        topology = _build_topology(
             self._records, self.network_key, header.cell_size_max, header.district_size_max
         )
+        self.release_pages()
+        return topology
 
     def verify_successor(self, successor: "Roster") -> None:
         """Raise VerificationError unless `successor` is a later version with the same history of keys."""
@@ -255,6 +257,14 @@ class Roster:
             is_reachable=not flags & _UNREACHABLE_FLAG,
             ipv6_address=self.get_ipv6_address(node_index) if port else None,
         )
+
+    def list_stations(self) -> list[Station]:
+        """Return the `station` of every member, in a tenth of the time of `get_member`."""
+        positions = self._records[["latitude", "longitude", "elevation_m"]].tolist()
+        return [
+            Station(node_id.decode(), site_id.decode(), *position)
+            for (node_id, site_id), position in zip(self._ids.tolist(), positions, strict=True)
+        ]
 
     def find_index_by_key(self, public_key: bytes) -> int | None:
         """`public_key` may be a prefix."""
