@@ -34,6 +34,12 @@ class EnrollmentRequest(msgspec.Struct, frozen=True, tag=True):
     is_reachable: bool
 
 
+class PushCredentials(msgspec.Struct, frozen=True):
+    key_pem: bytes
+    catalog_token: str
+    contact: str
+
+
 class EnrollmentResponse(msgspec.Struct, frozen=True, tag=True):
     """`port` differs from the requested one if the organizer has assigned an address."""
 
@@ -43,6 +49,8 @@ class EnrollmentResponse(msgspec.Struct, frozen=True, tag=True):
     catalog_url: str
     registrar_url: str
     port: int
+    push: PushCredentials | None = None
+    """Only for a gateway."""
 
 
 class CodeKeys(NamedTuple):

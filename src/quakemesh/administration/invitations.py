@@ -15,7 +15,8 @@ from quakemesh.administration.enrollment_protocol import (
     generate_code,
 )
 from quakemesh.administration.membership import get_active_entry, register_key
-from quakemesh.administration.network import NetworkSettings
+from quakemesh.administration.network import CATALOG_FILE_NAME, Network
+from quakemesh.administration.push_credentials import read_push_credentials
 from quakemesh.administration.registry import Entry, Invitation, Registry
 from quakemesh.errors import InputError, VerificationError
 
@@ -48,7 +49,7 @@ def cancel_unused_codes(registry: Registry) -> int:
     return len(entries)
 
 
-def redeem_code(registry: Registry, settings: NetworkSettings, body: bytes, source_host: str | None) -> bytes:
+def redeem_code(registry: Registry, network: Network, body: bytes, source_host: str | None) -> bytes:
     """Register the key in the request `body` and return the response, or raise VerificationError.
 
     `source_host` becomes the member's seed address. Repeating a request with the same key is harmless,
@@ -71,13 +72,14 @@ def redeem_code(registry: Registry, settings: NetworkSettings, body: bytes, sour
             raise VerificationError(str(error)) from error
     elif entry.public_key != request.public_key:
         raise VerificationError("the code was already used on another machine: tell the organizer")
-    return encrypt_message(secret, build_response(registry, settings, entry, request.port))
+    return encrypt_message(secret, build_response(registry, network, entry, request.port))
 
 
 def build_response(
-    registry: Registry, settings: NetworkSettings, entry: Entry, default_port: int
+    registry: Registry, network: Network, entry: Entry, default_port: int
 ) -> EnrollmentResponse:
-    port = entry.address[1] if entry.address else default_port
+    settings, port = network.settings, entry.address[1] if entry.address else default_port
+    catalog_file = network.directory / CATALOG_FILE_NAME
     # A member that trusted the first key could be given a forged first roster by a thief of that key.
     current_key = registry.get_published_key()
     return EnrollmentResponse(
@@ -87,4 +89,5 @@ def build_response(
         settings.catalog_url,
         settings.registrar.url,
         port,
+        read_push_credentials(catalog_file, settings.catalog_url) if entry.is_gateway else None,
     )

@@ -4,6 +4,7 @@ import contextlib
 import getpass
 import logging
 import os
+import secrets
 import shutil
 from collections.abc import Iterator
 from functools import lru_cache
@@ -14,6 +15,7 @@ from urllib.parse import urlsplit
 import msgspec
 from nacl.signing import SigningKey
 
+from quakemesh.administration.push_credentials import PUSH_KEY_FILE_NAME, generate_push_key
 from quakemesh.administration.registry import Action, Registry, create_registry, open_registry
 from quakemesh.administration.starter_files import write_starter_file
 from quakemesh.errors import InputError
@@ -37,6 +39,7 @@ FILE_NAMES = (
     ROSTER_FILE_NAME,
     CATALOG_FILE_NAME,
     CATALOG_KEY_FILE_NAME,
+    PUSH_KEY_FILE_NAME,
 )
 LOCAL_HOSTS = ("localhost", "127.0.0.1")
 
@@ -177,7 +180,14 @@ def _write_new_network(directory: Path, server: str, catalog_port: int, registra
     create_registry(directory / REGISTRY_FILE_NAME)
     network_key = bytes(key.verify_key).hex()
     host = "127.0.0.1" if server in LOCAL_HOSTS else "0.0.0.0"
-    write_starter_file(directory / CATALOG_FILE_NAME, network_key=network_key, host=host, port=catalog_port)
+    generate_push_key(directory)
+    write_starter_file(
+        directory / CATALOG_FILE_NAME,
+        network_key=network_key,
+        host=host,
+        port=catalog_port,
+        gateway_token=secrets.token_urlsafe(32),
+    )
     write_starter_file(
         directory / SETTINGS_FILE_NAME,
         network_key=network_key,

@@ -69,7 +69,7 @@ async def _handle_enrollment(request: web.Request) -> web.Response:
 
     def redeem_request() -> bytes:
         with network.open_registry(_ACTOR) as registry:
-            return redeem_code(registry, network.settings, body, source_host)
+            return redeem_code(registry, network, body, source_host)
 
     return web.Response(body=await asyncio.to_thread(redeem_request))
 

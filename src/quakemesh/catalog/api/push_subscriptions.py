@@ -1,10 +1,15 @@
 """Durable storage of the residents' Web Push subscriptions, for gateways, which validate the content."""
 
+import functools
+import time
+from collections.abc import Awaitable, Callable
 from typing import Annotated
 
 import msgspec
 import sqlalchemy as sa
 from aiohttp import web
+from aiohttp.typedefs import Handler
+from nacl.exceptions import CryptoError
 
 from quakemesh.catalog import push_changes
 from quakemesh.catalog.api.parameters import Parameters, parse_parameters
@@ -12,6 +17,8 @@ from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.operators import require_gateway
 from quakemesh.catalog.schema import push_subscriptions
+from quakemesh.errors import VerificationError
+from quakemesh.protocol.token_encryption import AUTHORIZATION_PREFIX, verify_authorization
 
 _PATH = "/v1/push-subscriptions"
 _ITEM_PATH = _PATH + "/{id:[0-9a-f]{32}}"
@@ -28,9 +35,37 @@ class _PageParameters(Parameters, frozen=True):
     after: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{0,32}\Z")] = ""
 
 
+def _authenticate_gateway(handler: Callable[[web.Request, bytes], Awaitable[web.Response]]) -> Handler:
+    """Pass the body to `handler`. Gateways encrypt the exchange; scripts and old ones send a bearer token."""
+
+    @functools.wraps(handler)
+    async def handle_request(request: web.Request) -> web.Response:
+        authorization, token = (
+            request.headers.get("Authorization", ""),
+            request.app[CATALOG].config.gateway_token,
+        )
+        if not (token and authorization.startswith(AUTHORIZATION_PREFIX)):
+            require_gateway(request)
+            return await handler(request, await request.read())
+        try:
+            box = verify_authorization(token, request.method, request.path_qs, time.time(), authorization)
+            body = box.decrypt(await request.read()) if request.method == "PUT" else b""
+        except (VerificationError, CryptoError) as error:
+            raise web.HTTPUnauthorized(headers={"WWW-Authenticate": "Bearer"}, text=str(error)) from error
+        response = await handler(request, body)
+        if isinstance(response.body, bytes):
+            response.body, response.content_type = (
+                bytes(box.encrypt(response.body)),
+                "application/octet-stream",
+            )
+        return response
+
+    return handle_request
+
+
 @routes.get(_PATH)
-async def list_subscriptions(request: web.Request) -> web.Response:
-    require_gateway(request)
+@_authenticate_gateway
+async def list_subscriptions(request: web.Request, _body: bytes) -> web.Response:
     after, table = parse_parameters(request, _PageParameters).after, push_subscriptions
     statement = sa.select(table).where(table.c.id > after).order_by(table.c.id).limit(_PAGE_SIZE)
     cursor, rows = await request.app[CATALOG].read(
@@ -40,8 +75,8 @@ async def list_subscriptions(request: web.Request) -> web.Response:
 
 
 @routes.get(_PATH + r"/changes/{cursor:\d{1,18}-[0-9a-f]+}")
-async def list_changes(request: web.Request) -> web.Response:
-    require_gateway(request)
+@_authenticate_gateway
+async def list_changes(request: web.Request, _body: bytes) -> web.Response:
     changes = await request.app[CATALOG].read(push_changes.read_changes, request.match_info["cursor"])
     if changes is None:
         raise web.HTTPGone(text="the cursor is unknown; download the subscriptions again")
@@ -49,9 +84,8 @@ async def list_changes(request: web.Request) -> web.Response:
 
 
 @routes.put(_ITEM_PATH)
-async def put_subscription(request: web.Request) -> web.Response:
-    require_gateway(request)
-    body = await request.read()
+@_authenticate_gateway
+async def put_subscription(request: web.Request, body: bytes) -> web.Response:
     if len(body) > _DATA_BYTES_MAX:
         raise web.HTTPRequestEntityTooLarge(_DATA_BYTES_MAX, len(body))
     try:
@@ -64,8 +98,8 @@ async def put_subscription(request: web.Request) -> web.Response:
 
 
 @routes.delete(_ITEM_PATH)
-async def delete_subscription(request: web.Request) -> web.Response:
-    require_gateway(request)
+@_authenticate_gateway
+async def delete_subscription(request: web.Request, _body: bytes) -> web.Response:
     await request.app[CATALOG].write(_delete_subscription, request.match_info["id"])
     return web.Response(status=204)
 

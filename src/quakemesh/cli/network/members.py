@@ -113,14 +113,15 @@ def register_key(
         entry = membership.register_key(
             registry, node_id, membership.parse_public_key(public_key), parsed_address
         )
-        enrollment = build_response(registry, network.settings, entry, draw_node_port())
+        enrollment = build_response(registry, network, entry, draw_node_port())
         path = get_config_path(output_directory, enrollment)
         refuse_existing_file(path)
         output_directory.mkdir(parents=True, exist_ok=True)
         write_member_config(path, enrollment)
         output_paths.append(path)
     print(f"Registered {node_id}. {PUBLICATION_NOTICE}")
-    print(f"Copy {path} into the directory that holds the member's key.")
+    file_names = f"{path} and vapid.pem" if enrollment.push else path
+    print(f"Copy {file_names} into the directory that holds the member's key.")
 
 
 def list_members(

@@ -13,8 +13,10 @@ from typing import Annotated
 
 import aiohttp
 import msgspec
+from nacl.exceptions import CryptoError
 
 from quakemesh.gateway.config import PushConfig
+from quakemesh.protocol.token_encryption import create_authorization
 
 _STORE_PATH = "/v1/push-subscriptions"
 _STORE_TIMEOUT_S = 10.0
@@ -94,7 +96,7 @@ class SubscriptionStore:
 
     def __init__(self, config: PushConfig) -> None:
         self._url = config.catalog_url.rstrip("/") + _STORE_PATH
-        self._headers = {"Authorization": f"Bearer {config.catalog_token}"}
+        self._token = config.catalog_token
         self._cursor: str | None = None
         self._download_time = -math.inf
         self._download_interval_s = _DOWNLOAD_INTERVAL_S * random.uniform(0.5, 1.0)
@@ -139,13 +141,17 @@ class SubscriptionStore:
         self, method: str, suffix: str, body: bytes | None = None
     ) -> tuple[bytes, str | None]:
         """Return the response's body and cursor."""
-        timeout = aiohttp.ClientTimeout(_STORE_TIMEOUT_S)
+        authorization, box = create_authorization(self._token, method, _STORE_PATH + suffix, time.time())
         async with aiohttp.request(
             method,
             self._url + suffix,
-            data=body,
-            headers=self._headers,
-            timeout=timeout,
+            data=body and bytes(box.encrypt(body)),
+            headers={"Authorization": authorization},
+            timeout=aiohttp.ClientTimeout(_STORE_TIMEOUT_S),
             raise_for_status=True,
         ) as response:
-            return await response.read(), response.headers.get("Change-Cursor")
+            content = await response.read()
+        try:
+            return box.decrypt(content) if method == "GET" else b"", response.headers.get("Change-Cursor")
+        except CryptoError as error:
+            raise aiohttp.ClientPayloadError("the response is not encrypted with catalog_token") from error

@@ -1,0 +1,106 @@
+"""Web Push with only the files that `network create` and `enroll` write."""
+
+import time
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from msgspec.structs import replace
+
+from quakemesh.administration.registrar import run_registrar
+from quakemesh.catalog.config import CatalogConfig
+from quakemesh.catalog.server import run_catalog
+from quakemesh.errors import InputError, VerificationError
+from quakemesh.formats.toml_file import read_toml
+from quakemesh.gateway.config import GatewayConfig
+from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore
+from quakemesh.gateway.push.vapid import VapidSigner
+from quakemesh.protocol.token_encryption import CLOCK_TOLERANCE_S, create_authorization, verify_authorization
+from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT, run_server
+from support.gateway.push_devices import Device, read_subscriptions
+from support.ports import find_free_port
+
+
+async def enroll_gateway(organizer, name):
+    organizer.run_command("add-gateway", name, f"127.0.0.1:{find_free_port()}")
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        await organizer.enroll_machine(name, organizer.invite_member(name))
+    return read_toml(organizer.root / name / "gateway.toml", GatewayConfig).push
+
+
+async def test_gateways_share_one_key_that_outlasts_a_rotation_and_a_restore(organizer):
+    first = await enroll_gateway(organizer, "first")
+    organizer.register_members(*NODE_IDS[:5])
+    organizer.publish_roster()
+    organizer.rotate_key("network.backup")
+    lost_directory = organizer.directory.rename(organizer.root / "lost")
+    organizer.restore_backup(organizer.root / "network.backup", lost_directory / "roster.bin")
+    second = await enroll_gateway(organizer, "second")
+    assert VapidSigner(first).public_key == VapidSigner(second).public_key
+    assert first.catalog_token == second.catalog_token
+    assert second.key_file.stat().st_mode & 0o077 == 0
+
+
+async def test_node_gets_no_push_credentials(organizer):
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        await organizer.enroll_machine("node", organizer.invite_member("home-0"))
+    assert sorted(path.name for path in (organizer.root / "node").iterdir()) == ["member.key", "node.toml"]
+    assert "push" not in (organizer.root / "node/node.toml").read_text()
+
+
+async def test_network_without_a_push_key_enrolls_gateways_without_push(organizer):
+    (organizer.directory / "vapid.pem").unlink()
+    organizer.run_command("backup", organizer.root / "network.backup", standard_input=PASSPHRASE_INPUT)
+    assert await enroll_gateway(organizer, "gateway") is None
+
+
+async def test_enrollment_keeps_another_push_key(organizer):
+    (key_file := organizer.root / "gateway/vapid.pem").parent.mkdir()
+    key_file.write_text("another key")
+    with pytest.raises(ExceptionGroup) as error:
+        await enroll_gateway(organizer, "gateway")
+    assert error.group_contains(InputError, match="not this network's push key")
+    assert key_file.read_text() == "another key"
+
+
+async def test_subscriptions_cross_the_internet_encrypted_without_tls(organizer):
+    async def forward_request(request):
+        """The header makes the catalog see a client with a public address."""
+        body = await request.read()
+        headers = {"Authorization": request.headers["Authorization"], "X-Forwarded-For": "8.8.8.8"}
+        url = config.catalog_url + request.path_qs
+        async with aiohttp.request(request.method, url, data=body, headers=headers) as response:
+            content = await response.read()
+        traffic.extend(repr(request.raw_headers).encode() + body + content)
+        return web.Response(status=response.status, body=content)
+
+    config, traffic = await enroll_gateway(organizer, "gateway"), bytearray()
+    organizer.register_members(*NODE_IDS[:5])
+    organizer.publish_roster()
+    catalog = run_catalog(read_toml(organizer.directory / "catalog.toml", CatalogConfig))
+    subscription = Device("https://push.example.org/secret-endpoint").subscription
+    async with run_server(catalog, config.catalog_url), RawTestServer(forward_request) as proxy:
+        remote_config = replace(config, catalog_url=str(proxy.make_url("/")))
+        await SubscriptionStore(remote_config).save_subscription(PushSubscription(**subscription))
+        assert await read_subscriptions(remote_config) == [subscription]
+        with pytest.raises(aiohttp.ClientResponseError, match="401"):
+            await read_subscriptions(replace(remote_config, catalog_token="another-token-of-a-network"))
+        await SubscriptionStore(remote_config).delete_subscription(subscription["endpoint"])
+        assert await read_subscriptions(remote_config) == []
+    assert b"secret-endpoint" not in traffic and config.catalog_token.encode() not in traffic
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "age_s", "message"),
+    [
+        ("DELETE", "/a", 0, "another request"),
+        ("GET", "/b", 0, "another request"),
+        ("GET", "/a", CLOCK_TOLERANCE_S + 1, "clock differs"),
+    ],
+)
+def test_recorded_authorization_fits_no_other_request(method, path, age_s, message):
+    authorization, box = create_authorization("token", "GET", "/a", now := time.time())
+    assert bytes(verify_authorization("token", "GET", "/a", now, authorization)) == bytes(box)
+    with pytest.raises(VerificationError, match=message):
+        verify_authorization("token", method, path, now + age_s, authorization)
