@@ -1,5 +1,6 @@
 """Fits the alarm rule on the training cases, and measures the alarms of the test cases."""
 
+import multiprocessing
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -9,9 +10,9 @@ from typing import Annotated
 import numpy as np
 import typer
 
-from benchmarks.alarms.cases import FAMILIES
+from benchmarks.alarms.cases import DURATION_S, FAMILIES, draw_city
 from benchmarks.alarms.fit import encode_model, fit_model
-from benchmarks.alarms.mesh import run_mesh
+from benchmarks.alarms.mesh import FIRST_P_TIME, VirtualMesh
 from benchmarks.alarms.noise import NOISE_OUTCOMES, count_noise_outcomes
 from benchmarks.alarms.recording import load_recordings
 from benchmarks.alarms.rule_table import RuleTable
@@ -30,7 +31,10 @@ Cache = Annotated[Path, typer.Option("--cache", help="A directory, valid for one
 NoiseSeeds = Annotated[int, typer.Option("--noise-seeds")]
 
 _FOLD_COUNT = 3
+_SHARED_NODE_COUNT_MIN = 5000
 _SOURCE_VARIANTS = {"lower_sigma_count": (0.35, 0.7, 1.2), "support_gain": (1e9,)}
+
+_shared_meshes = {}
 
 app = typer.Typer()
 app.command("stages")(print_stages)
@@ -109,16 +113,25 @@ def print_ablations(
         print_alarms(name, table, np.minimum(*times))
 
 
-def measure_case(shard_count, late_share, dead_share, key):
-    case, residents = build_sample_case(key)
-    case = impair_nodes(case, late_share, dead_share)
-    if shard_count:
-        alerts, first_p_time, loads = run_mesh(case, shard_count)
-    else:
+def start_shared_mesh(node_count):
+    city = draw_city(np.random.default_rng(node_count), node_count)
+    _shared_meshes[node_count] = city, VirtualMesh(city.stations)
+
+
+def measure_case(key, is_mesh, duration_s, late_share=0.0, dead_share=0.0):
+    """Call it in a new process for each case. A shared mesh stops once all residents are alarmed."""
+    city, mesh = _shared_meshes.get(key.node_count, (None, None))
+    case, residents = build_sample_case(key, duration_s, city)
+    case, truth = impair_nodes(case, late_share, dead_share), build_truth(key, case, residents)
+    if not is_mesh:
         alerts = list(replay_picks(case.stations, case.picks))
-        first_p_time, loads = case.quakes[0].first_p_time, {}
-    truth = build_truth(key, case, residents)
-    return truth, find_alarm_times(truth, alerts, first_p_time), loads, len(alerts)
+        return truth, find_alarm_times(truth, alerts, case.quakes[0].first_p_time), {}, len(alerts)
+
+    def is_finished(alerts):
+        return city is not None and np.isfinite(find_alarm_times(truth, alerts, FIRST_P_TIME)).all()
+
+    alerts, loads = (mesh or VirtualMesh(case.city.stations)).run_case(case, duration_s, is_finished)
+    return truth, find_alarm_times(truth, alerts, FIRST_P_TIME), loads, len(alerts)
 
 
 @app.command("measure")
@@ -126,15 +139,23 @@ def measure_alarms(
     sizes: Sizes,
     worker_count: Workers = 4,
     families: Annotated[list[str], typer.Option("--family", help="Repeatable.")] = tuple(FAMILIES),
-    shard_count: Annotated[int, typer.Option("--mesh", help="Processes per virtual mesh; 0 replays.")] = 0,
+    is_mesh: Annotated[bool, typer.Option("--mesh", help="In the virtual mesh instead of a replay.")] = False,
+    duration_s: Annotated[
+        float, typer.Option("--duration", help="From each first P wave, in s.")
+    ] = DURATION_S,
     late_share: Annotated[float, typer.Option(help="Of the nodes, which report 1 to 2 s late.")] = 0.0,
     dead_share: Annotated[float, typer.Option(help="Of the nodes, whose reports end at their S wave.")] = 0.0,
 ):
     """Print the times from the first P wave to the version that alarms, and the late and needless alarms."""
     keys = list_keys("test", sizes, families)
-    measure = partial(measure_case, shard_count, late_share, dead_share)
-    with ProcessPoolExecutor(worker_count) as executor:
-        results = list(map(measure, keys) if shard_count > 1 else executor.map(measure, keys))
+    for node_count in {
+        key.node_count for key in keys if is_mesh and key.node_count >= _SHARED_NODE_COUNT_MIN
+    }:
+        start_shared_mesh(node_count)
+    with multiprocessing.get_context("fork").Pool(worker_count, maxtasksperchild=1) as pool:
+        results = pool.starmap(
+            measure_case, [(key, is_mesh, duration_s, late_share, dead_share) for key in keys], 1
+        )
     print(
         Residents([result[0] for result in results]).format_table(np.array([result[1] for result in results]))
     )

@@ -62,11 +62,11 @@ def list_case_keys(split, node_count, rounds, families):
     return keys
 
 
-def build_sample_case(key, duration_s=cases.DURATION_S):
+def build_sample_case(key, duration_s=cases.DURATION_S, city=None):
     """Return a `QuakeCase`, and the nodes at which its residents live."""
     name = f"{key.family} {key.split}".encode()
     rng = np.random.default_rng([key.seed, key.node_count, *name, key.placement])
-    city = cases.draw_city(rng, key.node_count)
+    city = city or cases.draw_city(rng, key.node_count)
     return _build_quake_case(rng, key, name, city, duration_s), cases.draw_residents(rng, city)
 
 

@@ -1,5 +1,6 @@
 """Divides the time to the alarm of a scenario's quakes between the rule and the tiers of the mesh."""
 
+import gc
 from collections import defaultdict
 from typing import Annotated
 from unittest.mock import patch
@@ -9,7 +10,7 @@ import typer
 from msgspec.structs import replace
 
 from benchmarks.alarms.cases import draw_residents, pick_waveforms
-from benchmarks.alarms.mesh import run_mesh
+from benchmarks.alarms.mesh import FIRST_P_TIME, VirtualMesh
 from benchmarks.alarms.scoring import STRONG_INTENSITY_MIN, build_truth, find_alarm_times, find_area_times
 from quakemesh.mesh.consensus.area_planner import AreaPlanner
 from quakemesh.mesh.roles.shaking_monitor import ShakingMonitor
@@ -85,5 +86,6 @@ def _trace_mesh(case, duration_s):
         patch.object(ShakingMonitor, "review_field", record_review),
         patch.object(AreaPlanner, "add_shaking", record_shaking),
     ):
-        alerts, first_p_time, _ = run_mesh(case, 1, duration_s)
-    return alerts, first_p_time, logs
+        alerts, _ = VirtualMesh(case.city.stations).run_case(case, duration_s)
+    gc.collect()
+    return alerts, FIRST_P_TIME, logs
