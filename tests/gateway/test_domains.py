@@ -192,7 +192,8 @@ async def test_simulated_pages_leave_drained_and_stopped_gateways(
         return {item.address[1] for stream in streams._streams for item in stream.page.choice.current}
 
     monkeypatch.setattr(drain, "GRACE_S", 3600.0)
-    monkeypatch.setattr(page_streams, "_TIMER_INTERVAL_S", 0.01)
+    for name in ("_TIMER_INTERVAL_S", "_STANDBY_DELAY_S_MIN", "_STANDBY_DELAY_S_MAX"):
+        monkeypatch.setattr(page_streams, name, 0.01)
     domains = await start_domains(start_gateway, east=1, west=1, north=1, south=1)
     east, west, north, south = (items[0] for items in domains.values())
     listed = [

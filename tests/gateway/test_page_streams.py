@@ -30,6 +30,11 @@ window.EventSource = class extends EventSource {
   close() { super.close(); openCountMin = Math.min(openCountMin, listOpenUrls().length); }
 };
 """
+SHORTEN_STANDBY = """
+const { setTimeout: setStandbyTimeout } = window;
+window.setTimeout = (callback, ms) =>
+  setStandbyTimeout(callback, /this.connect/.test(callback) ? Math.min(ms, 500) : ms);
+"""
 SHORTEN_REVIEWS = """
 const { setTimeout: setRealTimeout } = window;
 window.setTimeout = (callback, ms) => setRealTimeout(callback, ms >= 30_000 ? ms / 1000 : ms);
@@ -54,7 +59,7 @@ COUNT_CHOICES = """async (settings) => {
 CREATE_SILENT_STREAMS = """async () => {
   const modules = ["./gateways.js", "./stream.js", "./selectors.js"].map((name) => import(name));
   const [{ GatewayChoice }, { GatewayStream }, { selectStatus }] = await Promise.all(modules);
-  const sources = [];
+  const sources = (window.sources = []);
   Math.random = () => 0.5;
   window.EventSource = class extends EventTarget {
     constructor() { super(); sources.push(this); }
@@ -63,6 +68,7 @@ CREATE_SILENT_STREAMS = """async () => {
   const choice = new GatewayChoice(["a", "b"].map((url) => ({ url, domain: url })));
   const handlers = { getPosition: () => null, listKnownAlerts: () => [], onStatus() {} };
   const streams = [0, 1].map((index) => new GatewayStream(choice, index, handlers));
+  [streams[0].sibling, streams[1].sibling] = [streams[1], streams[0]];
   streams.forEach((stream) => stream.connect());
   const data = JSON.stringify({ time: Date.now() / 1000, can_warn: true });
   sources.forEach((source) => source.dispatchEvent(new MessageEvent("status", { data })));
@@ -93,7 +99,7 @@ def find_domain(domains, gateway):
 def open_domains(page, start_gateway):
     async def open_page(**gateway_counts):
         domains = await start_domains(start_gateway, **gateway_counts)
-        await page.add_init_script(RECORD_SOURCES)
+        await page.add_init_script(RECORD_SOURCES + SHORTEN_STANDBY)
         await set_up_page(page, next(iter(domains.values()))[0].url)
         return domains, await wait_for_streams(page, domains)
 
@@ -130,11 +136,26 @@ async def test_simulated_pages_choose_as_the_page_does(page, gateway):
     assert await page.evaluate(RUN_CHOICES, cases) == expected
 
 
-async def test_backup_outlasts_its_longer_heartbeat_interval_but_keeps_no_page_ready(page, gateway):
+@pytest.fixture
+async def silent_streams(page, gateway):
     await page.clock.install(time=0)
     await page.goto(f"{gateway.url}/settings.json")
     await page.clock.pause_at(3600)
     await page.evaluate(CREATE_SILENT_STREAMS)
+
+
+@pytest.mark.parametrize(("lost_indexes", "expected_counts"), [([0], [2, 2, 3]), ([1, 0], [4, 4])])
+async def test_reconnection_is_postponed_only_while_the_other_stream_delivers(
+    page, silent_streams, lost_indexes, expected_counts
+):
+    for index in lost_indexes:
+        await page.evaluate("(index) => sources[index].dispatchEvent(new Event('error'))", index)
+    for duration_ms, expected_count in zip([500, 4400, 13_000], expected_counts, strict=False):
+        await page.clock.run_for(duration_ms)
+        assert await page.evaluate("sources.length") == expected_count
+
+
+async def test_backup_outlasts_its_longer_heartbeat_interval_but_keeps_no_page_ready(page, silent_streams):
     states = {}
     for start_s, end_s in itertools.pairwise([0, 12, 14, 31, 44, 46]):
         await page.clock.run_for(1000 * (end_s - start_s))

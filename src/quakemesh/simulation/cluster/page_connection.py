@@ -71,7 +71,7 @@ class PageConnection:
                 self.read_time = time.time()
                 self._reads.append((self.read_time, self, data))
             else:
-                self.close()
+                self._stop_reading()
                 on_closed()
 
         self.read_time, self._is_reading = time.time(), True
@@ -84,10 +84,13 @@ class PageConnection:
         self._parse_frames(self._decrypt_data(data), read_time)
 
     def close(self) -> None:
+        self._stop_reading()
+        self._socket.close()
+
+    def _stop_reading(self) -> None:
         if self._is_reading:
             self._is_reading = False
             asyncio.get_running_loop().remove_reader(self._socket.fileno())
-        self._socket.close()
 
     async def _perform_handshake(self, context: ssl.SSLContext, request: bytes) -> bytes:
         """Return the last records of the handshake, and those of `request`."""

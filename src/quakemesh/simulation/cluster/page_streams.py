@@ -35,6 +35,7 @@ _TIMER_BATCH_SIZE = 500
 _CONNECT_TIMEOUT_S = 15.0
 _SILENCE_TIMEOUT_S, _BACKUP_EXTRA_INTERVAL_S = 25.0, 20.0
 _RETRY_DELAY_S_MIN, _RETRY_DELAY_S_MAX = 0.5, 8.0
+_STANDBY_DELAY_S_MIN, _STANDBY_DELAY_S_MAX = 5.0, 30.0
 _PROBE_DELAY_S_MIN, _PROBE_DELAY_S_MAX = 4.0, 60.0
 _REPLACEMENT_TIMEOUT_S = 8.0
 _DRAIN_RETRY_DELAY_S = 1.0
@@ -59,6 +60,8 @@ class _Stream:
     connection: PageConnection | None = None
     has_failed: bool = False
     """Until then, a stream without a connection only waits for its turn to connect, as no real page does."""
+    lost_connection: PageConnection | None = None
+    """While the page relies on its other stream. It is closed later, as real pages share no core."""
     role: str = ""
     status: Status | None = None
     due_time: float = math.inf
@@ -116,6 +119,8 @@ class PageStreams:
     def _run_timers(self, streams: list[_Stream], now: float) -> None:
         for stream in streams:
             if (connection := stream.connection) is None:
+                if stream.lost_connection is not None and now >= stream.due_time:
+                    self._reconnect_stream(stream)
                 continue
             extra_interval_s = _BACKUP_EXTRA_INTERVAL_S if "first_url" in stream.role else 0.0
             if now > connection.read_time + _SILENCE_TIMEOUT_S + extra_interval_s:
@@ -148,7 +153,8 @@ class PageStreams:
     def _review_connection(self, stream: _Stream, status: Status) -> None:
         choice, index = stream.page.choice, stream.index
         first = stream.page.streams[0]
-        role = "" if first.has_failed and first.connection is None else choice.format_role(index)
+        is_first_down = first.has_failed and first.connection is None and first.lost_connection is None
+        role = "" if is_first_down else choice.format_role(index)
         gateway = (
             choice.find_preferred(index) if random.random() < _RETURN_PROBABILITY else choice.current[index]
         )
@@ -223,12 +229,24 @@ class PageStreams:
                 self._close_stream(stream)
                 stream.connection, stream.role, page.choice.current[stream.index] = connection, role, gateway
                 self.open_count += 1
-                connection.start_reading(response, lambda: self._reconnect_stream(stream))
+                connection.start_reading(response, lambda: self._handle_loss(stream))
                 self._schedule_maintenance(stream, connection.status)
                 return True
         return False
 
+    def _handle_loss(self, stream: _Stream) -> None:
+        other = stream.page.streams[stream.index - 1]
+        has_standby = other is not stream and other.connection and other.connection.status.can_warn
+        if not has_standby or stream.page.choice.current[0].domain is None:
+            return self._reconnect_stream(stream)
+        self._cancel_task(stream)
+        stream.connection, stream.lost_connection = None, stream.connection
+        stream.due_time = time.time() + random.uniform(_STANDBY_DELAY_S_MIN, _STANDBY_DELAY_S_MAX)
+        self.open_count -= 1
+
     def _reconnect_stream(self, stream: _Stream) -> None:
+        if (other := stream.page.streams[stream.index - 1]).lost_connection is not None:
+            other.due_time = 0.0
         self._close_stream(stream)
         self._cancel_task(stream)
         stream.task = self._tasks.create_task(self._connect_stream(stream, has_failed=True))
@@ -238,6 +256,9 @@ class PageStreams:
             stream.task.cancel()
 
     def _close_stream(self, stream: _Stream) -> None:
+        if stream.lost_connection is not None:
+            stream.lost_connection.close()
+            stream.lost_connection = None
         if stream.connection is not None:
             stream.connection.close()
             stream.connection = None

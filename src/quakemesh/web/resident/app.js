@@ -44,7 +44,6 @@ const handlers = {
   alarmIntensity: settings.alarm_intensity,
   getPosition: () => state.position,
   listKnownAlerts: () => state.warnings.flatMap(({ alerts }) => alerts),
-  isFirstStreamDown: () => streams[0].heartbeat === null,
   onAlert: handleAlert,
   onExplanation: handleExplanation,
   onStatus: renderPage,
@@ -52,6 +51,7 @@ const handlers = {
 const receipts = new PageReceipts(settings);
 const choice = new GatewayChoice(rankGateways(settings, new URL(".", location).href));
 const streams = choice.current.map((_, index) => new GatewayStream(choice, index, handlers));
+if (streams.length === 2) [streams[0].sibling, streams[1].sibling] = [streams[1], streams[0]];
 
 async function fetchSettings() {
   while (true) {

@@ -13,6 +13,9 @@ const SILENCE_TIMEOUT_S = 25;
 const BACKUP_EXTRA_INTERVAL_S = 20;
 const RETRY_DELAY_MS_MIN = 500;
 const RETRY_DELAY_MS_MAX = 8000;
+// All pages of a dead gateway lose it at once, maybe to the quake itself. Their handshakes would delay its alarm.
+const STANDBY_DELAY_MS_MIN = 5000;
+const STANDBY_DELAY_MS_MAX = 30_000;
 // The wait doubles, because all pages ask at once when the whole network cannot warn.
 const PROBE_DELAY_MS_MIN = 4000;
 const PROBE_DELAY_MS_MAX = 60_000;
@@ -29,6 +32,10 @@ export class GatewayStream {
   /** The latest `status` event of the current connection, or null. */
   heartbeat = null;
   hasFailed = false;
+  /** The page's other stream, if it has two. */
+  sibling = null;
+  /** Whether the reconnection is put off, because the sibling delivers. */
+  #isPostponed = false;
   #eventTime = 0;
   /** The local `time` of a recent heartbeat, and its `clockOffsetS`, which any delay has lowered. */
   #reference = null;
@@ -44,7 +51,7 @@ export class GatewayStream {
 
   /**
    * Stream `index` of the GatewayChoice `choice`. `handlers` has alarmIntensity, getPosition(), listKnownAlerts(),
-   * isFirstStreamDown(), onAlert(alert, { source, clockOffsetS, isOffsetConfirmed }), onExplanation(explanation) and
+   * onAlert(alert, { source, clockOffsetS, isOffsetConfirmed }), onExplanation(explanation) and
    * onStatus().
    */
   constructor(choice, index, handlers) {
@@ -61,7 +68,7 @@ export class GatewayStream {
     return this.#role.includes("first_url") ? BACKUP_EXTRA_INTERVAL_S : 0;
   }
 
-  /** Whether this is a backup whose next heartbeat is not due yet, although the last one may be too old to count. */
+  /** Whether the next heartbeat is not due yet. A backup's last one may still be too old to count. */
   isStandingBy() {
     return this.heartbeat !== null && getLocalTime() - this.#eventTime <= STATUS_TIMEOUT_S + this.#extraIntervalS;
   }
@@ -81,6 +88,7 @@ export class GatewayStream {
   }
 
   connect() {
+    this.#isPostponed = false;
     if (!mayConnect()) return this.scheduleReconnect();
     const role = this.#choice.formatRole(this.#index);
     this.#adoptSource(this.#openSource(this.#gateway, role), role);
@@ -88,12 +96,17 @@ export class GatewayStream {
   }
 
   // EventSource's own reconnection has no jitter, and gives up after a 503.
-  scheduleReconnect() {
+  scheduleReconnect(mayPostpone = false) {
+    const { sibling } = this;
+    const hasStandby = this.#gateway.domain !== null && sibling?.isStandingBy() && sibling.heartbeat.can_warn;
+    this.#isPostponed = Boolean(mayPostpone && hasStandby);
+    if (sibling?.#isPostponed) sibling.#setTimer(() => sibling.connect(), RETRY_DELAY_MS_MIN * Math.random());
     this.#closeSources();
     this.hasFailed = true;
     this.#choice.recordFailure(this.#gateway);
     this.#choice.current[this.#index] = this.#choice.findAlternative(this.#index) ?? this.#gateway;
-    this.#setTimer(() => this.connect(), this.#retryDelayMs * (0.1 + 0.9 * Math.random()));
+    const [minMs, maxMs] = this.#isPostponed ? [STANDBY_DELAY_MS_MIN, STANDBY_DELAY_MS_MAX] : [this.#retryDelayMs / 10, this.#retryDelayMs];
+    this.#setTimer(() => this.connect(), minMs + (maxMs - minMs) * Math.random());
     this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, RETRY_DELAY_MS_MAX);
     this.#handlers.onStatus();
   }
@@ -117,7 +130,7 @@ export class GatewayStream {
     this.#addListener("alert", (values) => this.#handleLiveAlert(unpackAlert(values)));
     this.#addListener("expired", (values) => this.#passAlert(unpackAlert(values), null, this.#reference.clockOffsetS));
     this.#addListener("explanation", ({ explanation }) => this.#handlers.onExplanation(explanation));
-    source.addEventListener("error", () => this.scheduleReconnect());
+    source.addEventListener("error", () => this.scheduleReconnect(this.heartbeat !== null));
   }
 
   /** Keep the connection until `gateway` has answered and is no worse. Otherwise call `onFailure`. */
@@ -158,7 +171,8 @@ export class GatewayStream {
   }
 
   #reviewConnection() {
-    const role = this.#handlers.isFirstStreamDown() ? "" : this.#choice.formatRole(this.#index);
+    const isAlone = this.sibling?.heartbeat === null && !this.sibling.#isPostponed;
+    const role = isAlone ? "" : this.#choice.formatRole(this.#index);
     const gateway = Math.random() < RETURN_PROBABILITY ? this.#choice.findPreferred(this.#index) : this.#gateway;
     if (role === this.#role && gateway === this.#gateway) this.#scheduleMaintenance();
     else this.#replaceSource(gateway, role, () => this.#scheduleMaintenance());
