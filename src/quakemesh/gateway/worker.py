@@ -40,6 +40,8 @@ CERTIFICATE_RELOAD_INTERVAL_S = 3600.0
 _CLOCK_STEP_S_MIN = 2.0
 _RESERVED_FILE_COUNT = 128
 _ACCEPT_RETRY_DELAY_S = 0.1
+_BACKLOG = 256
+"""In a longer queue, pages time out after a restart, and their handshakes are wasted."""
 
 _logger = logging.getLogger(__name__)
 
@@ -128,10 +130,11 @@ class Worker:
     async def _accept_connections(self, create_http_protocol: Callable[[], asyncio.Protocol]) -> None:
         """Accept one at a time, and none while alarms are written: a TLS handshake costs 30 writes.
 
-        The subscribers of a gateway that has died wait in the kernel's backlog meanwhile.
+        The subscribers of a gateway that has died wait in the kernel's backlog, or repeat their SYN.
         """
         loop = asyncio.get_running_loop()
         create_connection = functools.partial(Connection, self._listener, create_http_protocol)
+        self._server_socket.listen(_BACKLOG)
         self._server_socket.setblocking(False)
         while True:
             try:
