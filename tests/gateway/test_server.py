@@ -244,14 +244,12 @@ async def test_idle_connections_do_not_lock_subscribers_out(start_gateway, monke
 
 
 @pytest.mark.parametrize("worker_count", [1, 2])
-async def test_backlog_for_a_reconnect_storm_is_the_largest_that_the_kernel_allows(
-    start_gateway, worker_count
-):
+async def test_backlog_for_a_reconnect_storm_holds_about_a_second_of_handshakes(start_gateway, worker_count):
     if shutil.which("ss") is None:
         pytest.skip("ss is not installed")
     gateway = await start_gateway(worker_count=worker_count)
     rows = subprocess.check_output(["ss", "-Hltn", f"sport = {gateway.config.port}"]).splitlines()
-    backlog = min(65535, int(Path("/proc/sys/net/core/somaxconn").read_text()))
+    backlog = min(1024, int(Path("/proc/sys/net/core/somaxconn").read_text()))
     assert [int(row.split()[2]) for row in rows] == [backlog] * worker_count
 
 

@@ -40,8 +40,8 @@ CERTIFICATE_RELOAD_INTERVAL_S = 3600.0
 _CLOCK_STEP_S_MIN = 2.0
 _RESERVED_FILE_COUNT = 128
 _ACCEPT_RETRY_DELAY_S = 0.1
-_BACKLOG = 256
-"""In a longer queue, pages time out after a restart, and their handshakes are wasted."""
+_BACKLOG = 1024
+"""About a second of handshakes. Pages would time out in a longer queue, which wastes their handshakes."""
 
 _logger = logging.getLogger(__name__)
 
