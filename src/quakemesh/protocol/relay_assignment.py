@@ -29,7 +29,7 @@ In a larger network a gateway is a relay only for cells that would otherwise hav
 class RelayAssignment:
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
-        self.is_needed = not roster.is_reachable[roster.sensor_indexes].all()
+        self.is_needed = roster.has_unreachable_nodes
         self._select_cell_relays = lru_cache(maxsize=1024)(self._compute_cell_relays)
         self._select_ipv6_relays = lru_cache(maxsize=1024)(self._compute_ipv6_relays)
 

@@ -144,9 +144,17 @@ class Roster:
     def __len__(self) -> int:
         return len(self._records)
 
-    @property
+    @cached_property
     def sensor_indexes(self) -> IndexArray:
-        return np.flatnonzero(self._records["kind"] == _SENSOR)
+        """Cached, because a scan takes 3 ms in a region, and makes all records resident."""
+        indexes = np.flatnonzero(self._records["kind"] == _SENSOR)
+        indexes.flags.writeable = False
+        self.release_pages()
+        return indexes
+
+    @cached_property
+    def has_unreachable_nodes(self) -> bool:
+        return not self.is_reachable[self.sensor_indexes].all()
 
     @cached_property
     def quarantined_indexes(self) -> IndexArray:
