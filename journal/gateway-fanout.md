@@ -140,6 +140,27 @@ connections in 60 random areas and `map` as the loop (medians of 7; two values a
 None reaches the aim. What gains more than a tenth needs a private interface, or gives up the order of S arrival. In the real
 gateway, huge pages gave 54,500 against 52,900 a second, which is noise. The kernels had no TLS module. The write path is unchanged.
 
+### Side by side in real gateways
+
+In the whole city a write took four times as long as on loopback, so the alternatives were built again, as patches. Each of the four gateways on the benchmark's core ran another one, at the same time, since a
+core's speed varies by half from minute to minute. Each cell is the CPU time of encrypting and sending, for about 120,000 writes in four quakes.
+
+| µs a write | Unchanged | Changed | Verdict |
+|---|--:|--:|---|
+| One pair of `MemoryBIO`s for all sessions | 19.6 | 20.0 | Kept, for the [handshakes](gateway-partners.md#opening-the-streams) |
+| That, and Reno in place of BBR | 19.6 | 19.6 | No gain |
+| `map` over `os.write`; over `socket.send` | 20.2 | 19.8; 21.1 | No gain |
+| malloc in huge pages; Python's objects too | 20.8 | 20.6; 20.0 | No gain |
+| One AES-GCM call from the key log's secret | 20.8 | 19.3 | 7% is not worth owning a record layer. Pages verify no signature, so a reused nonce would allow forged alarms. |
+| io_uring, through liburing 2026.3.30, with no check of the results | 19.6, 20.2; 14.5 into a TUN device | 15.9, 17.9; 13.0 | 10 to 19%, but the binding calls itself alpha and needs Linux 6.14, and a second write path would have to remain for other hosts. |
+| Kernel TLS | | | The kernels are built without it. |
+
+**Wrong guess:** that encryption was the lever. In a bare loop, the AES-GCM call had brought a write from 11.5 to 6.8 µs. But an unencrypted write, which took 4.6 µs there while the next hop's core stayed awake, took 15 when the
+packets were spread over two cores that fell idle. Each then needs an interrupt, which is costly in a virtual machine. So three quarters of a write are the kernel's, and the gateway is within 1.4 times of that floor.
+
+Nothing reads after a write, and an acknowledgement wakes no event loop. A chained gateway on a shared core begins to write 22 to 55 ms after a version is signed. Of that, verifying takes 0.4 to 0.9 ms of CPU time and ranking 600 batches 4 to 7 ms,
+for each of the four gateways. The ranking's profile is flat, and it was left.
+
 ### Against cc72024 and nats-server
 
 Alternating runs on an otherwise idle AMD EPYC virtual machine, with the command of docs/fanout.md: 9,000 TLS subscribers, one server core,

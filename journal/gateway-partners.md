@@ -1,0 +1,49 @@
+# A page's two gateways are partners
+
+## The problem
+
+A gateway watched one random gateway of each failure domain, so only the death of a whole domain promoted backups. The third run of the whole city and its rehearsals showed three more faults:
+
+| Observation | Cause |
+|---|---|
+| 4.2 million streams took 9 minutes to open, at 130 handshakes a second and core | See below |
+| Idle gateways used over half of their cores | Two heartbeats for each page every 10 s, at 84 µs each on those machines |
+| With a domain killed 1 s before the alarm, delivery took p50 2.05 s and p99 4.5 s | A quarter of the pages reconnected within 0.5 s |
+
+## The design
+
+Each domain's list of URLs divides the interval from 0 to 1, and a page uses the gateways that contain one random point. So a gateway has about one partner in each other domain, and watches exactly those.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How is a single death noticed? | Partners | Watching all 248 gateways costs 248 echoes a version, and splits the backups into batches of one (calculated). |
+| Which gateways are partners? | `page.gateway_url` | Learning them from the backups' requests needs no setting, but lets any client choose what is watched. |
+| A backup's heartbeats | Every 30 s while the partner delivers | The first stream's 10 s cannot grow: a page says "Ready" only within 13 s of a heartbeat. |
+| The order of a live partner's backups | Reversed | In the same order, they repeat what a slow partner has already sent. Reversed, a partner of half the speed finishes after 1.33 passes instead of 2 (calculated, not measured). |
+| Reconnecting, while the other stream delivers | After 5 to 30 s | Trying the same gateway first spares the survivors too, but still sends a burst. |
+
+It has costs. A dead gateway's pages move to its partners, not to all gateways. A page whose first stream alone fails has a backup's priority for up to 30 s, and can say "Connecting" meanwhile.
+One whose first stream is broken without its knowledge is served in the reversed order.
+
+## Opening the streams
+
+The limit is CPU time. A handshake takes 0.5 ms in memory, 0.7 ms in a worker by itself, and 1.2 ms with four gateways on a core; OpenSSL has 60% of it. The key share (P-256 or X25519: 0.53 or 0.47 ms), tickets and the replay were not the cause.
+The rest of the city's time was work that competed with the handshakes:
+
+| Change | Gain |
+|---|---|
+| The watch no longer tries another gateway every second while the network cannot warn | 24 handshakes a second on each host, of 11 ms for both ends, since the system's TLS client prefers P-384 |
+| A simulated backup no longer takes its first stream for down while that waits for its turn | Probably most of a host's 42,000 surplus connections, for 131,000 streams |
+| Fewer heartbeats | 4,350 writes a second and core instead of 6,560 |
+| [No probes](gateway-pacing.md) | Not measured by itself |
+| Together, in a rehearsal on separate machines, which also gave the tunnels their own cores | 200 s for a core's 65,600 streams, with no surplus connection |
+| Shared TLS buffers | 0.85 and 1.04 ms a handshake, against 0.93 and 1.13 in alternating runs |
+| Accepting eight connections at once (not kept) | None: 0.77, 0.77 and 0.90 ms, against 1.11, 0.77 and 0.79 |
+
+Simulated pages connect 50 at a time, which hid a collapse. Real pages all arrive at once after a restart, and give up after 15 s. Here 16,400 did so at one worker with a quarter of a core, in one run each:
+
+| Listen backlog | All connected after | Handshakes |
+|---|--:|--:|
+| 4,096 (the kernel's limit, as before) | 110-120 s | 36,400 |
+| 1,024 (chosen, since a small gateway's restart then drops no SYN) | 70-80 s | 23,900 |
+| 256 | 60-70 s | 19,700 |
