@@ -19,7 +19,7 @@ from quakemesh.node.sensors.checks import (
     check_gaps,
     check_rest_state,
 )
-from quakemesh.node.sensors.config import OpenEewConfig, SensorConfig
+from quakemesh.node.sensors.config import ChipConfig, OpenEewConfig, SensorConfig
 from quakemesh.node.sensors.feed import BlockStream, ReceiptDatedBlock
 from quakemesh.protocol.waveforms import select_valid_samples
 from quakemesh.seismology.picking.picker import WARM_UP_S, Picker
@@ -69,7 +69,7 @@ def check_recording(recording: Sequence[ReceivedBlock], config: SensorConfig | N
             )
         ]
     return [
-        *_check_sample_rate(blocks),
+        *_check_sample_rate(blocks, config),
         *_check_timestamps(blocks, config),
         *check_gaps(_measure_armed_share(blocks)),
         *check_rest_state(RestState.from_samples(samples), config, GRAVITY_TOLERANCE),
@@ -77,7 +77,7 @@ def check_recording(recording: Sequence[ReceivedBlock], config: SensorConfig | N
     ]
 
 
-def _check_sample_rate(blocks: Sequence[SampleBlock]) -> list[Finding]:
+def _check_sample_rate(blocks: Sequence[SampleBlock], config: SensorConfig | None) -> list[Finding]:
     if len(blocks) < 2:
         return []
     elapsed_s = blocks[-1].start_time - blocks[0].start_time
@@ -85,6 +85,8 @@ def _check_sample_rate(blocks: Sequence[SampleBlock]) -> list[Finding]:
     is_valid = math.isclose(measured_hz, blocks[0].sample_rate_hz, rel_tol=SAMPLE_RATE_TOLERANCE)
     measurement = f"{measured_hz:.1f} Hz received, {blocks[0].sample_rate_hz:g} Hz expected"
     remedy = "Correct sample_rate_hz. If it is correct, samples are being lost: use a wired connection."
+    if isinstance(config, ChipConfig):
+        remedy = "Samples are being lost: check the board's contacts, and use shorter wires."
     return [Finding("sample rate", measurement, None if is_valid else remedy)]
 
 

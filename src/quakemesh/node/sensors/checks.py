@@ -4,7 +4,13 @@ import math
 import statistics
 from typing import NamedTuple, Self
 
-from quakemesh.node.sensors.config import MiniseedConfig, SeedLinkConfig, SensorConfig, StdinConfig
+from quakemesh.node.sensors.config import (
+    ChipConfig,
+    MiniseedConfig,
+    SeedLinkConfig,
+    SensorConfig,
+    StdinConfig,
+)
 from quakemesh.seismology.ground_motion import GRAVITY_M_S2
 from quakemesh.seismology.types import FloatArray
 
@@ -68,21 +74,23 @@ class RestState(NamedTuple):
 
 
 def check_rest_state(rest: RestState, config: SensorConfig | None, gravity_tolerance: float) -> list[Finding]:
-    if not rest.shows_gravity:
-        return [_check_scale_by_noise(rest, config), _check_noise(rest)]
+    scale_remedy = f"Multiply counts_per_m_s2 by {rest.gravity_ratio:.4g}."
     tilt_remedy = "Level the sensor, and check that its vertical axis is the third."
+    if isinstance(config, ChipConfig):
+        scale_remedy = "Run `quakemesh sensor setup` again. If that does not help, replace the board."
+        tilt_remedy = "Level the board. If it was turned, run `quakemesh sensor setup` again."
+    elif not rest.shows_gravity:
+        return [_check_scale_by_noise(rest, config), _check_noise(rest, config)]
     return [
         Finding(
             "scale",
             f"gravity reads {math.hypot(*rest.offset):.3g} m/s², {GRAVITY_M_S2:.2f} expected",
-            f"Multiply counts_per_m_s2 by {rest.gravity_ratio:.4g}."
-            if abs(rest.gravity_ratio - 1) > gravity_tolerance
-            else None,
+            scale_remedy if abs(rest.gravity_ratio - 1) > gravity_tolerance else None,
         ),
         Finding(
             "tilt", f"{rest.tilt_degrees:.0f}°", tilt_remedy if rest.tilt_degrees > TILT_DEGREES_MAX else None
         ),
-        _check_noise(rest),
+        _check_noise(rest, config),
     ]
 
 
@@ -120,13 +128,14 @@ def _check_scale_by_noise(rest: RestState, config: SensorConfig | None) -> Findi
     return Finding("scale", f"no gravity, and noise under the plausible {noise_min:g} m/s²", remedy)
 
 
-def _check_noise(rest: RestState) -> Finding:
+def _check_noise(rest: RestState, config: SensorConfig | None) -> Finding:
     remedy = None
     if min(rest.noise) <= _CONSTANT_NOISE_RATIO * max(rest.noise):
         remedy = (
             "An axis is constant. Check the wiring and the sensor's range setting, or replace the sensor."
         )
     elif max(rest.noise) > NOISE_M_S2_MAX:
-        remedy = "Check counts_per_m_s2, and fix the sensor to a concrete floor away from appliances."
+        suspect = "the wiring" if isinstance(config, ChipConfig) else "counts_per_m_s2"
+        remedy = f"Check {suspect}, and fix the sensor to a concrete floor away from appliances."
     measurement = "{:.2g} east, {:.2g} north, {:.2g} vertical (m/s² RMS)".format(*rest.noise)
     return Finding("noise", measurement, remedy)

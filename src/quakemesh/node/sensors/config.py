@@ -7,6 +7,9 @@ from typing import Annotated, Literal
 
 import msgspec
 
+DEFAULT_BUS = Path("/dev/i2c-1")
+"""Pins 3 and 5 of a Raspberry Pi."""
+
 Host = Annotated[str, msgspec.Meta(pattern=r"(?a)^[\w:-]{1,63}(\.[\w-]{1,63})*\.?\Z")]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 SampleRate = Annotated[float, msgspec.Meta(ge=10, le=2000)]
@@ -90,4 +93,42 @@ class SeedLinkConfig(_Sensor, frozen=True, tag="seedlink"):
     channel_prefix: Annotated[str, msgspec.Meta(pattern=r"^[A-Z][NGL]\Z")] = "HN"
 
 
-SensorConfig = StdinConfig | MiniseedConfig | RaspberryShakeConfig | OpenEewConfig | SeedLinkConfig
+class ChipConfig(_Sensor, frozen=True):
+    """An accelerometer on the I²C bus `bus`. Without `address`, both of the chip's addresses are tried.
+
+    `vertical_offset_m_s2` is subtracted from the samples of `vertical_axis`.
+    """
+
+    bus: Path = DEFAULT_BUS
+    address: Annotated[int, msgspec.Meta(ge=0x08, le=0x77)] | None = None
+    vertical_axis: Literal["x", "y", "z"] = "z"
+    vertical_offset_m_s2: Annotated[float, msgspec.Meta(ge=-20, le=20)] = 0.0
+
+
+class Adxl355Config(ChipConfig, frozen=True, tag="adxl355"):
+    pass
+
+
+class Adxl345Config(ChipConfig, frozen=True, tag="adxl345"):
+    pass
+
+
+class Mpu6050Config(ChipConfig, frozen=True, tag="mpu6050"):
+    pass
+
+
+class Lsm6ds3Config(ChipConfig, frozen=True, tag="lsm6ds3"):
+    pass
+
+
+SensorConfig = (
+    StdinConfig
+    | MiniseedConfig
+    | RaspberryShakeConfig
+    | OpenEewConfig
+    | SeedLinkConfig
+    | Adxl355Config
+    | Adxl345Config
+    | Mpu6050Config
+    | Lsm6ds3Config
+)

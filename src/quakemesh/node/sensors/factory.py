@@ -1,6 +1,7 @@
 """Opens the configured sensor."""
 
 from quakemesh.node.sensors.config import (
+    ChipConfig,
     MiniseedConfig,
     OpenEewConfig,
     RaspberryShakeConfig,
@@ -15,10 +16,14 @@ from quakemesh.node.sensors.stdin import stream_command, stream_stdin
 
 def open_sensor(config: SensorConfig) -> BlockStream:
     """Return the sensor's blocks. Only a file or standard input ends: the other inputs reconnect."""
-    # The imports are here so that only nodes with such a sensor load the miniSEED library or the MQTT client.
+    # The imports are here so that only nodes with such a sensor load its library.
     match config:
         case StdinConfig():
             return stream_stdin(config) if config.command is None else stream_command(config, config.command)
+        case ChipConfig():
+            from quakemesh.node.sensors.chip_reader import stream_chip
+
+            return stream_chip(config)
         case MiniseedConfig():
             from quakemesh.node.sensors.miniseed import stream_miniseed
 
