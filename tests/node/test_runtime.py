@@ -12,11 +12,14 @@ from msgspec.structs import replace
 
 from quakemesh.errors import InputError
 from quakemesh.member.environment import Environment, Observer
+from quakemesh.member.uploader import Uploader
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.recorder import Recorder
 from quakemesh.node.runtime import run_node
 from quakemesh.node.siren_driver import SirenConfig, SirenDriver
 from quakemesh.protocol.keys import write_signing_key
+from quakemesh.protocol.peak_reports import PeakReport
+from quakemesh.protocol.upload import Upload
 from quakemesh.seismology.geometry import compute_distance_km
 from support.protocol.signing import derive_key
 from support.seismology.signals import Signal
@@ -95,6 +98,23 @@ async def test_sirens_sound_although_every_disk_has_failed(tmp_path):
         await wait_until(lambda: all(path.exists() for path in siren_files))
         await wait_until(lambda: all(observer.emitted_picks for observer in observers))
     assert not any(observer.saved_picks for observer in observers)
+
+
+async def test_catalog_is_sent_every_nodes_peak_and_the_start_of_a_siren(tmp_path, monkeypatch):
+    def record_request(_uploader, _endpoint, request):
+        if isinstance(request, PeakReport):
+            peak_nodes.update(request.unpack_rows()["node_index"].tolist())
+        elif isinstance(request, Upload):
+            outcomes.update(receipt.outcome for receipt in request.health.siren_receipts)
+        raise OSError("the catalog is down")
+
+    peak_nodes, outcomes = set(), set()
+    monkeypatch.setattr(Uploader, "send_request", record_request)
+    configs = [replace(item, catalog_url="http://unused") for item in write_network(tmp_path)[:NODE_COUNT]]
+    configs[0] = replace(configs[0], siren=SirenConfig(("true",), alarm_intensity=1))
+    async with run_quake(configs):
+        await wait_until(lambda: len(peak_nodes) == NODE_COUNT and outcomes)
+    assert outcomes == {"sounded"}
 
 
 async def test_node_does_not_pick_its_own_siren(tmp_path):

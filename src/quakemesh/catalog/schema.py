@@ -338,6 +338,15 @@ rollout_nodes = sa.Table(
     sa.Index("rollout_nodes_state", "state"),
 )
 
+# Each associator's latest `PeakReport` of each event.
+peak_reports = sa.Table(
+    "peak_reports",
+    metadata,
+    sa.Column("event_id", sa.Text, primary_key=True),
+    sa.Column("node_index", sa.BigInteger, primary_key=True),
+    sa.Column("report", sa.LargeBinary, nullable=False),
+)
+
 # `segments` is null once the samples have been deleted for space.
 recordings = sa.Table(
     "recordings",

@@ -26,6 +26,7 @@ from quakemesh.catalog.api import (
     unverified_records,
 )
 from quakemesh.catalog.api.fdsn_errors import format_fdsn_errors
+from quakemesh.catalog.api.shaking import ShakingService
 from quakemesh.catalog.api.uploads import UploadService
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.console.routes import add_console_routes
@@ -37,7 +38,9 @@ from quakemesh.catalog.review.supervisor import supervise_review
 from quakemesh.catalog.roster_archive import require_same_network, select_newest_roster
 from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.catalog.roster_history import record_roster
+from quakemesh.catalog.shaking.facilities import read_facilities
 from quakemesh.catalog.tls import follow_certificate, load_tls_context
+from quakemesh.errors import InputError
 from quakemesh.http.server import serve_application
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.upload import UPLOAD_PATH
@@ -52,6 +55,10 @@ logger = logging.getLogger(__name__)
 async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef] = ()) -> None:
     """Serve the catalog until cancelled. `extra_routes` are those of an embedding program."""
     roster_file = RosterFile(config)
+    try:
+        read_facilities(config.facilities_file)
+    except InputError as error:
+        logger.error("facilities_file: %s", error)  # A restart after a quake must not depend on it.
     with open_database(config) as database:
         database.read(require_same_network, roster_file.roster)
         roster_file.roster = database.read(select_newest_roster, roster_file.roster)
@@ -96,6 +103,7 @@ def build_app(catalog: Catalog, extra_routes: Sequence[web.RouteDef] = ()) -> we
             *rollout.build_routes(catalog),
             *rosters.routes,
             *recordings.routes,
+            *ShakingService(catalog).build_routes(),
             *dataselect.routes,
             *unverified_records.routes,
         ]

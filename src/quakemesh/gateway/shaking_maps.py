@@ -13,7 +13,7 @@ from quakemesh.http.client import send_request
 from quakemesh.warning.tables import WARNING_COUNT_MAX, WarningTable
 
 _PATH = "/v1/events/{event_id}/shaking"
-_CACHE_LIFETIME_S = 60
+_CACHE_LIFETIME_S = 3
 _MAP_BYTES_MAX = 1024 * 1024
 
 

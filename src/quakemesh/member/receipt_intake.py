@@ -1,11 +1,11 @@
 """`POST /v1/receipts`, at a gateway and at the catalog. Each passes one bounded batch a second on."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
 
 import msgspec
 from aiohttp import web
 
+from quakemesh.member.request_batcher import RequestBatcher
 from quakemesh.protocol.delivery_receipts import ReceiptResponse, ResidentReceipt
 
 BATCH_INTERVAL_S = 1.0
@@ -20,26 +20,14 @@ class ReceiptIntake:
     """A request is answered only after the catalog's commit, so the death of a gateway loses no receipt."""
 
     def __init__(self, store_receipts: StoreReceipts, batch_size_max: int) -> None:
-        self._store_receipts = store_receipts
-        self._batch_size_max = batch_size_max
-        self._batch: list[ResidentReceipt] = []
-        self._flush_task: asyncio.Task[frozenset[str] | None] | None = None
+        self._batcher = RequestBatcher(store_receipts, batch_size_max)
 
     async def post_receipts(self, request: web.Request) -> web.Response:
         try:
             receipts = msgspec.json.decode(await request.read(), type=list[ResidentReceipt])
         except (ValueError, msgspec.DecodeError, RecursionError) as error:
             raise web.HTTPBadRequest(text=f"invalid receipts: {error}", headers=_HEADERS) from error
-        if len(self._batch) + len(receipts) > self._batch_size_max:
-            raise web.HTTPTooManyRequests(text=f"the limit is {self._batch_size_max} receipts a second")
-        self._batch += receipts
-        self._flush_task = self._flush_task or asyncio.create_task(self._flush_batch())
-        if (unknown_ids := await asyncio.shield(self._flush_task)) is None:
+        if (unknown_ids := await self._batcher.add_items(receipts, BATCH_INTERVAL_S)) is None:
             raise web.HTTPServiceUnavailable(text="the receipts are not stored; send them again later")
         response = ReceiptResponse(unknown_ids & {receipt.event_id for receipt in receipts})
         return web.json_response(body=msgspec.json.encode(response), headers=_HEADERS)
-
-    async def _flush_batch(self) -> frozenset[str] | None:
-        await asyncio.sleep(BATCH_INTERVAL_S)
-        batch, self._batch, self._flush_task = self._batch, [], None
-        return await self._store_receipts(batch)

@@ -26,6 +26,7 @@ from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, Lo
 from quakemesh.mesh.membership.protocol_monitor import ProtocolMonitor
 from quakemesh.mesh.membership.roster_exchange import RosterExchange
 from quakemesh.mesh.phase import PhaseTracker
+from quakemesh.mesh.roles.associator import Associator
 from quakemesh.mesh.roles.reporter import Reporter
 from quakemesh.mesh.roles.role_table import RoleTable
 from quakemesh.mesh.roles.route import Route
@@ -175,6 +176,11 @@ class MeshNode:
     def list_trusted_certificates(self) -> list[Certificate]:
         """Include those that arrived too late to be delivered."""
         return [entry.certificate for entry in self._events if entry.is_trusted]
+
+    def list_district_records(self) -> list[bytes]:
+        """Return the packed observations of each aggregator in the district, if this is an associator."""
+        associators = (machine for machine in self._roles if isinstance(machine, Associator))
+        return [data for associator in associators for data in associator.list_district_records()]
 
     def count_reachable_peers(self) -> int:
         return len(self._detector.list_reachable(IDLE_TIMEOUT_S))

@@ -21,6 +21,7 @@ from quakemesh.node.config import NodeConfig
 from quakemesh.node.deferred_log import DeferredLog
 from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.measurement_collector import MeasurementCollector
+from quakemesh.node.peak_uploader import PeakUploader
 from quakemesh.node.pick_copies import PickCopies
 from quakemesh.node.pick_copy_files import PickCopyFiles
 from quakemesh.node.pick_log import PickLog
@@ -59,6 +60,7 @@ class NodeRuntime:
         self.activity_log = ActivityLog(config.data_directory)
         self.waveforms = WaveformService(config.data_directory)
         self.pick_copies = PickCopies(PickCopyFiles(config.data_directory), self.is_catalog_busy)
+        self.peak_uploader = PeakUploader()
         self.alert_log = DeferredLog(_logger)
         self.save_schedule = SaveSchedule(self._request_saves)
         self.measurements = MeasurementCollector(recorder.save_measurements, self.save_schedule.get_hold_s)
@@ -165,6 +167,7 @@ class NodeRuntime:
         is_update = alert.status == "active" and self.save_schedule.has_warning(delivery.warning_id)
         log_delay_s = self.save_schedule.get_hold_s() if is_update else 0.0
         self.save_schedule.handle_warning(delivery.warning_id)
+        self.peak_uploader.handle_delivery(delivery)
         self.waveforms.handle_delivery(delivery, node.roster.get_member(node.node_index).station)
         if alert.status == "active" and self.endpoint.read_clock().monotonic <= delivery.deadline:
             self.activity_log.add_warning(delivery.warning_id, self.sensing.get_network_time())
@@ -263,6 +266,11 @@ def _create_upload_jobs(runtime: NodeRuntime, catalog_url: str, environment: Env
     )
     identity = node.node_index, node.roster.catalog_key
     jobs: list[_Job] = [forwarder, partial(save_upload_identity, runtime.config.data_directory, identity)]
+    peaks, get_time = runtime.peak_uploader, runtime.sensing.get_network_time
+    jobs += [
+        partial(peaks.run_collection, node.list_district_records, get_time, runtime.save_schedule.get_hold_s),
+        partial(peaks.run_uploads, uploader, get_time),
+    ]
     if not runtime.config.records_waveforms:
         return jobs
 

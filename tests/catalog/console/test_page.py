@@ -16,6 +16,7 @@ from quakemesh.catalog.review.windows import WINDOW_S, Window
 from quakemesh.catalog.schema import nodes
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.protocol.health import Health, SilentTestReport
+from quakemesh.protocol.peak_reports import PeakState
 from quakemesh.protocol.roster import build_roster
 from quakemesh.protocol.roster_header import RosterTimeline
 from quakemesh.seismology.classification.decision_rule import Verdict
@@ -23,6 +24,7 @@ from quakemesh.seismology.detector import Rejection
 from quakemesh.simulation.city import generate_city, generate_city_in_area
 from support.catalog.network import GRID_STATIONS, OPERATOR_TOKEN, SOLUTION, Network
 from support.waiting import wait_until
+from tests.catalog.api.test_shaking import send_report
 
 HAS_PIXELS_SCRIPT = """canvases => canvases.some(canvas =>
   canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data.some(Boolean))"""
@@ -452,3 +454,22 @@ async def test_event_page_shows_the_delivery_as_unknown_until_receipts_arrive(pa
     await expect(cells).to_have_text(["unknown", "≈ 120", "unknown"])
     await page.get_by_role("button", name="Pages, measured").click()
     await expect(page.locator("#legend")).to_contain_text("UnknownNone sounded")
+
+
+async def test_operator_sees_the_facilities_and_silent_sites_and_downloads_the_map(page, tmp_path):
+    (path := tmp_path / "facilities.csv").write_text("name,latitude,longitude\n<b>School</b>,37.9,-122.1\n")
+    network = Network(tmp_path, facilities_file=path)
+    network.solution = replace(SOLUTION, origin_time=time.time() - 40, magnitude=6.0)
+    network.ingest_records(certificates=[network.build_certificate("a", solution=network.solution)])
+    async with network.serve_catalog():
+        await page.goto(f"{network.url}/#token={OPERATOR_TOKEN}")
+        await page.locator(".event-row").click()
+        await expect(page.locator("#facilities")).to_contain_text("<b>School</b>≈")
+        await send_report(network, [(3, 0.5, 2, PeakState.OVERDUE)])
+        await expect(page.locator("#silent-sites")).to_contain_text("site-3")
+        await page.get_by_role("button", name="Measured intensity").click()
+        await expect(page.locator("#legend")).to_contain_text("X Extreme")
+        async with page.expect_download() as download:
+            await page.get_by_role("button", name="GeoJSON").click()
+        features = json.loads((await (await download.value).path()).read_text())["features"]
+    assert {item["properties"]["kind"] for item in features} == {"area", "facility", "silent_site"}

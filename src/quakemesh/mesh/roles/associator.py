@@ -102,6 +102,10 @@ class Associator(RoleMachine):
         super().stop()
         self._detector.health.sender_count = 0
 
+    def list_district_records(self) -> list[bytes]:
+        _, district = self._member.get_groups()
+        return self._view.list_records(self._member.roster.topology.district_cells[district])
+
     def handle_summary(self, sender: int, summary: Summary) -> None:
         self._detector.health.add_active_sender(sender)
         self._view.add_summary(sender, summary)

@@ -153,6 +153,11 @@ class CellView:
         self._changed_items = {}
         return observations, self._update_liveness()
 
+    def list_records(self) -> list[bytes]:
+        """Return those of each aggregator, unless they are so old that their times are ambiguous."""
+        is_current = abs(self._clock.wall - self._cleanup_time) < PICK_AGE_S_MAX / 2
+        return [reports.records.get_records() for reports in self._reports.values() if is_current]
+
     def list_signed_picks(self) -> list[Pick]:
         """Return the unverified picks that the aggregators sent most recently, with repetitions."""
         return [pick for reports in self._reports.values() for pick in reports.signed_picks]

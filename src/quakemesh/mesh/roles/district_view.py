@@ -153,6 +153,9 @@ class DistrictView:
         self._detector_log.add_evaluation()
         return self._quake_detector.evaluate(self._clock.wall)
 
+    def list_records(self, cells: range) -> list[bytes]:
+        return [data for cell in cells if cell in self._views for data in self._views[cell].list_records()]
+
     def list_cell_routes(self) -> Iterator[Route]:
         return (self._views[cell].route for cell in self._detector_cells)
 

@@ -36,6 +36,9 @@ class RecordTable:
     def __init__(self) -> None:
         self._data = b""
 
+    def get_records(self) -> bytes:
+        return self._data
+
     def to_dict(self) -> dict[bytes, bytes]:
         return dict(_ITEM.iter_unpack(self._data))
 

@@ -22,9 +22,9 @@ The duration of strong shaking shows the magnitude where the peak saturates.
 """
 
 TRACKING_DURATION_S = 25
+CODA_RATIO = 0.2
 
 _DECAY_RATIO = 0.7
-_CODA_RATIO = 0.2
 _CHECK_DURATIONS_S = (*UPDATE_DURATIONS_S, *range(int(UPDATE_DURATIONS_S[-1]) + 1, TRACKING_DURATION_S + 1))
 
 
@@ -108,7 +108,7 @@ class AmplitudeTracker:
             recent_peak = self._interval_peaks[-1]
         else:
             return None
-        self._reported_peak, self._has_reported_coda = peak, recent_peak < _CODA_RATIO * peak
+        self._reported_peak, self._has_reported_coda = peak, recent_peak < CODA_RATIO * peak
         frequency_hz = measure_frequency_hz(samples, self._sample_rate_hz)
         return AmplitudeUpdate(self._arrival_time, duration_s, peak, recent_peak, frequency_hz)
 

@@ -4,6 +4,7 @@ import { CHANNEL_LABELS, describeDelivery } from "./delivery.js";
 import { createElement, createLegendItems, renderChildren } from "./dom.js";
 import { AreaLayer, createEpicenterMarker } from "./map.js";
 import { PointLayer } from "./point-layer.js";
+import { describeCell } from "./rescue.js";
 
 // A value belongs to the first class whose `limit` it is below.
 const OUTSIDE_ALARM_AREA = -Infinity;
@@ -58,6 +59,19 @@ const INTENSITY_MODE = {
     { limit: Infinity, label: "VIII+ Severe", color: "#f03e3e" },
   ],
 };
+const MEASURED_MODE = {
+  label: "Measured intensity",
+  note:
+    "From the sensors' peak accelerations. A square that is not drawn is unknown, not calm. For operators, a darker one is an " +
+    "estimate from the sites around it, and one with a white outline has sites that went silent while shaking.",
+  getAreaValue: (area) => area.intensity,
+  classes: [
+    ...INTENSITY_MODE.classes.slice(0, -1),
+    { limit: 8.5, label: "VIII Severe", color: "#f03e3e" },
+    { limit: 9.5, label: "IX Violent", color: "#c2185b" },
+    { limit: Infinity, label: "X Extreme", color: "#8e24aa" },
+  ],
+};
 const OBSERVED_MODE = {
   label: "Observed shaking",
   note: "Each node's peak acceleration. A gray node picked, but its recording has not arrived or is incomplete.",
@@ -73,6 +87,7 @@ const OBSERVED_MODE = {
 };
 const SHADOW_MODE_NOTE = "Nobody was warned: these are the times that a live network would have given. ";
 const AREA_OPACITY = 0.9;
+const ESTIMATE_OPACITY = 0.7;
 const BACKGROUND_AREA_STYLE = { color: "#56677a", opacity: 0.15 };
 
 export class EventMap {
@@ -83,6 +98,7 @@ export class EventMap {
   #mode = RESIDENT_MODE;
   #warnings;
   #delivery;
+  #shaking = null;
   #arrivals;
   #peaks;
   #movedNodes;
@@ -103,11 +119,18 @@ export class EventMap {
     this.#showMode(this.#mode);
   }
 
+  /** `shaking` is a grid of measured intensities. */
+  setShaking(shaking) {
+    this.#shaking = shaking;
+    if (this.#warnings) this.#showMode(this.#mode);
+  }
+
   #showMode(mode) {
     this.#mode = mode;
     const isObserved = mode === OBSERVED_MODE;
     const measuredModes = DELIVERY_MODES.filter(({ channel }) => this.#delivery.channels[channel]);
-    const modes = [RESIDENT_MODE, SIREN_MODE, ...measuredModes, INTENSITY_MODE, ...(this.#arrivals ? [OBSERVED_MODE] : [])];
+    const modes = [RESIDENT_MODE, SIREN_MODE, ...measuredModes, INTENSITY_MODE];
+    modes.push(...(this.#shaking ? [MEASURED_MODE] : []), ...(this.#arrivals ? [OBSERVED_MODE] : []));
     const buttons = modes.map((option) =>
       createElement(
         "button",
@@ -130,14 +153,21 @@ export class EventMap {
       createElement("strong", {}, mode.label),
       ...createLegendItems(mode.classes, isObserved ? "dot" : "square"),
     );
-    this.#areaLayer.setGrid(mode.channel ? this.#delivery : this.#warnings, (area) => ({
-      ...(isObserved
-        ? BACKGROUND_AREA_STYLE
-        : { color: findClass(mode.classes, mode.getAreaValue(area)).color, opacity: AREA_OPACITY }),
-      label: mode.channel
-        ? describeDelivery(area.channels[mode.channel])
-        : describeArea(area, mode.field ? mode : RESIDENT_MODE, isHypothetical),
-    }));
+    const getStyle = (area) => ({
+      color: findClass(mode.classes, mode.getAreaValue(area)).color,
+      opacity: area.is_estimated ? ESTIMATE_OPACITY : AREA_OPACITY,
+      isOutlined: area.silent_count > 0,
+    });
+    if (mode === MEASURED_MODE) {
+      this.#areaLayer.setGrid(this.#shaking, (area) => ({ ...getStyle(area), label: describeCell(area) }));
+    } else if (mode.channel) {
+      this.#areaLayer.setGrid(this.#delivery, (area) => ({ ...getStyle(area), label: describeDelivery(area.channels[mode.channel]) }));
+    } else {
+      this.#areaLayer.setGrid(this.#warnings, (area) => ({
+        ...(isObserved ? BACKGROUND_AREA_STYLE : getStyle(area)),
+        label: describeArea(area, mode.field ? mode : RESIDENT_MODE, isHypothetical),
+      }));
+    }
     this.#pointLayer.setGroups(isObserved ? this.#groupNodesByAmplitude() : [], this.#network.nodeSpacing);
   }
 

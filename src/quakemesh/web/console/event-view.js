@@ -22,9 +22,11 @@ import {
   formatTime,
   parseTime,
 } from "./format.js";
+import { centerAreas, renderRescue } from "./rescue.js";
 import { PHASE_STYLES } from "./wavefronts.js";
 
 const EVENT_INTERVAL_MS = 2000;
+const SHAKING_INTERVAL_MS = 1000;
 // Picks and recordings go on arriving for hours without changing the event, but ever more rarely.
 const REFRESH_INTERVAL_PER_AGE = 0.05;
 const VERSION_COLUMNS = ["Version", "After origin", "Magnitude", "Depth", "Sites", "Status"];
@@ -36,6 +38,19 @@ export function showEventView(view, eventId) {
   let renderedContent = "";
   let refreshTime = 0;
   let redrawChart = () => {};
+  let quakeTime = null;
+  let shakingRefreshTime = 0;
+
+  /** It has its own task, since a large event's arrivals take far longer. */
+  async function refreshShaking() {
+    const now = network.getTime();
+    if (quakeTime === null || now < shakingRefreshTime) return;
+    const shaking = await network.fetchGrid(`v1/${path}/shaking`, signal);
+    shakingRefreshTime = now + REFRESH_INTERVAL_PER_AGE * (now - quakeTime);
+    eventMap.setShaking(centerAreas(shaking));
+    if (shaking.facilities) renderRescue(shaking);
+    getElement("rescue").hidden = !shaking.facilities;
+  }
 
   async function refreshEvent() {
     let event;
@@ -45,6 +60,7 @@ export function showEventView(view, eventId) {
       if (error.status !== 400 && error.status !== 404) throw error;
       return renderChildren("event-summary", createNote(`The catalog has no event ${eventId}.`));
     }
+    quakeTime = event.drill ? null : parseTime(event.origin_time);
     const content = JSON.stringify(event);
     const now = network.getTime();
     if (content === renderedContent && now < refreshTime) return;
@@ -69,25 +85,27 @@ export function showEventView(view, eventId) {
     redrawChart();
   }
 
-  getElement("event-details").hidden = true;
+  getElement("event-details").hidden = getElement("rescue").hidden = true;
   renderChildren("event-summary", createNote("Loading…"));
   renderChildren("legend");
   renderChildren("map-modes");
-  renderChildren("export-error");
-  getElement("export-button").onclick = () => downloadReplayFiles(`v1/${path}/replay.zip`, eventId);
+  setDownload("export-button", "export-error", `v1/${path}/replay.zip`, `${eventId}-replay.zip`);
+  setDownload("geojson-button", "rescue-error", `v1/${path}/shaking.geojson?detailed=true`, `${eventId}-shaking.geojson`);
+  setDownload("shakemap-button", "rescue-error", `v1/${path}/shakemap.zip`, `${eventId}-shakemap.zip`);
   addEventListener("resize", () => redrawChart(), { signal });
   pollTask(refreshEvent, EVENT_INTERVAL_MS, signal);
+  pollTask(refreshShaking, SHAKING_INTERVAL_MS, signal);
 }
 
-async function downloadReplayFiles(path, eventId) {
-  getElement("export-button").disabled = true;
-  renderChildren("export-error");
-  try {
-    await downloadFile(path, `${eventId}-replay.zip`);
-  } catch (error) {
-    renderChildren("export-error", `The download failed: ${error.message}`);
-  }
-  getElement("export-button").disabled = false;
+function setDownload(buttonId, errorId, path, fileName) {
+  const button = getElement(buttonId);
+  renderChildren(errorId);
+  button.onclick = async () => {
+    button.disabled = true;
+    renderChildren(errorId);
+    await downloadFile(path, fileName).catch((error) => renderChildren(errorId, `The download failed: ${error.message}`));
+    button.disabled = false;
+  };
 }
 
 function renderSummary(event, evidenceNodes) {

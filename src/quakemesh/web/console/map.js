@@ -43,7 +43,7 @@ export class AreaLayer extends L.LayerGroup {
   #drawnContent = "";
   #renderer = L.canvas({ pane: "areas" });
 
-  /** `describeArea(area)` returns the cell's `{ color, opacity, label }`. */
+  /** `describeArea(area)` returns the cell's `{ color, opacity, label }`, and may add `isOutlined`. */
   setGrid(grid, describeArea) {
     const cells = grid.areas.map((area) => ({ corners: getAreaCorners(grid, area), ...describeArea(area) }));
     const content = JSON.stringify(cells);
@@ -51,11 +51,12 @@ export class AreaLayer extends L.LayerGroup {
     this.#drawnContent = content;
     // As a member of the group, the renderer's canvas leaves the map with it.
     this.clearLayers().addLayer(this.#renderer);
-    for (const { corners, color, opacity, label } of cells) {
+    cells.sort((a, b) => Boolean(a.isOutlined) - Boolean(b.isOutlined));
+    for (const { corners, color, opacity, label, isOutlined } of cells) {
       const style = {
         renderer: this.#renderer,
-        color: "#0d131a",
-        weight: 1,
+        color: isOutlined ? "#ffffff" : "#0d131a",
+        weight: isOutlined ? 2 : 1,
         fillColor: color,
         fillOpacity: opacity,
       };

@@ -1,0 +1,1 @@
+"""The map of measured shaking, for residents and for rescuers. See docs/shaking.md."""

@@ -1,0 +1,111 @@
+"""The operators' map of one event: its grid, the ranked facilities and the silent sites."""
+
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec.structs import asdict
+
+from quakemesh.catalog.events import Event
+from quakemesh.catalog.shaking.facilities import Facility, read_facilities
+from quakemesh.catalog.shaking.grid import CELL_DEGREES, SITE_COUNT_MIN, ShakingGrid, build_grid
+from quakemesh.catalog.shaking.sites import SitePeaks
+from quakemesh.errors import InputError
+from quakemesh.formats.timestamps import format_time
+from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.ground_motion import compute_intensity
+
+
+class Cell(msgspec.Struct, frozen=True):
+    """The position is its center. `site_count` and `measured_peak` are of the sites that have measured."""
+
+    latitude: float
+    longitude: float
+    intensity: float
+    is_estimated: bool
+    site_count: int
+    silent_count: int
+    measured_peak: float | None
+
+
+class RankedFacility(Facility, frozen=True):
+    """The further fields are those of its cell."""
+
+    intensity: float
+    is_estimated: bool
+    silent_count: int
+
+
+class SilentSite(msgspec.Struct, frozen=True):
+    """`intensity` is that of its cell."""
+
+    site_id: str
+    latitude: float
+    longitude: float
+    last_heard_time: str
+    intensity: float
+
+
+class RescueMap(msgspec.Struct, frozen=True):
+    """`facilities` and `silent_sites` begin with the most urgent."""
+
+    event_id: str
+    area_degrees: float
+    areas: list[Cell]
+    facilities: list[RankedFacility]
+    facilities_error: str | None
+    silent_sites: list[SilentSite]
+
+
+def build_rescue_map(
+    roster: Roster, event: Event, sites: SitePeaks, facilities_file: Path | None
+) -> RescueMap:
+    try:
+        facilities, facilities_error = read_facilities(facilities_file), None
+    except InputError as error:
+        facilities, facilities_error = [], str(error)
+    facility_positions = np.array([(item.latitude, item.longitude) for item in facilities]).reshape(-1, 2).T
+    sensor_positions = np.stack((roster.stations.latitude, roster.stations.longitude))[
+        :, roster.sensor_indexes
+    ]
+    grid = build_grid(event.solution, sites, *np.hstack((sensor_positions, facility_positions)))
+    cells = _list_cells(grid)
+    facility_cells = map(cells.__getitem__, grid.find_cells(*facility_positions).tolist())
+    ranked = [
+        RankedFacility(
+            **asdict(item),
+            intensity=cell.intensity,
+            is_estimated=cell.is_estimated,
+            silent_count=cell.silent_count,
+        )
+        for item, cell in zip(facilities, facility_cells, strict=True)
+    ]
+    ranked.sort(key=lambda item: (round(item.damage_intensity - item.intensity, 1), -item.silent_count))
+    silent = sites.select_rows(grid.is_site_silent)
+    silent_cells = grid.find_cells(silent.latitude, silent.longitude)
+    columns = (silent.node_index, silent.latitude, silent.longitude, silent.silence_time, silent_cells)
+    silent_sites = [
+        SilentSite(
+            roster.get_member(index).station.site_id,
+            latitude,
+            longitude,
+            format_time(time),
+            cells[cell].intensity,
+        )
+        for index, latitude, longitude, time, cell in zip(*(item.tolist() for item in columns), strict=True)
+    ]
+    silent_sites.sort(key=lambda site: -site.intensity)
+    return RescueMap(event.event_id, CELL_DEGREES, cells, ranked, facilities_error, silent_sites)
+
+
+def _list_cells(grid: ShakingGrid) -> list[Cell]:
+    columns = (
+        grid.latitude.round(3),
+        grid.longitude.round(3),
+        compute_intensity(grid.peak).round(1),
+        grid.site_count < SITE_COUNT_MIN,
+        grid.site_count,
+        grid.silent_count,
+        np.where(grid.site_count > 0, grid.measured_peak.round(4), None),  # type: ignore[call-overload]
+    )
+    return [Cell(*values) for values in zip(*(column.tolist() for column in columns), strict=True)]

@@ -1,0 +1,151 @@
+"""Merges the associators' peak reports and the recordings into one peak for each site."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Self
+
+import msgspec
+import numpy as np
+import sqlalchemy as sa
+
+from quakemesh.catalog.database import insert_rows
+from quakemesh.catalog.decision_store import select_event_roster
+from quakemesh.catalog.event_store import find_event
+from quakemesh.catalog.events import Event
+from quakemesh.catalog.recording_store import select_peaks
+from quakemesh.catalog.roster_archive import merge_stations, select_quarantined_nodes
+from quakemesh.catalog.schema import nodes, peak_reports
+from quakemesh.protocol.peak_reports import PeakReport, PeakState
+from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.ground_motion import (
+    P_VERTICAL_SOIL,
+    S_HORIZONTAL_SOIL,
+    S_VELOCITY_KM_S,
+    compute_peak_acceleration,
+)
+from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S
+from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Solution, StationTable
+
+_S_TIME_ERROR_S = 1.0
+_S_RISE_S = 2.0
+_UPDATE_GAP_S_MAX = float(max(np.diff(DECAY_UPDATE_DURATIONS_S))) + 5.0
+_REPORT_DELAY_S_MAX = 20.0
+"""A district whose associators have not reported for this long has lost them."""
+
+
+@dataclass(frozen=True)
+class SitePeaks:
+    """One row for each site that has a peak. Each is that of one of its nodes, in m/s²."""
+
+    node_index: IndexArray
+    latitude: FloatArray
+    longitude: FloatArray
+    peak: FloatArray
+    is_measured: BoolArray
+    """Otherwise the record may lack the strongest shaking. A P wave alone is scaled to the S wave."""
+    silence_time: FloatArray
+    """When a site was last heard, if its updates stopped early and no upload has followed. Otherwise NaN."""
+
+    def select_rows(self, rows: IndexArray | BoolArray) -> Self:
+        return type(self)(**{name: column[rows] for name, column in vars(self).items()})
+
+
+def insert_peak_reports(connection: sa.Connection, reports: Sequence[tuple[int, PeakReport]]) -> set[str]:
+    """Return the IDs of the known events. `reports` are pairs of a sender's node index and its report."""
+    known_ids = {key for key in {item.event_id for _, item in reports} if find_event(connection, key)}
+    latest = {
+        (item.event_id, sender): item for sender, item in sorted(reports, key=lambda pair: pair[1].time)
+    }
+    rows = [(*key, msgspec.msgpack.encode(item)) for key, item in latest.items() if key[0] in known_ids]
+    insert_rows(connection, peak_reports, peak_reports.c.keys(), rows, replace=True)
+    return known_ids
+
+
+def select_site_peaks(connection: sa.Connection, roster: Roster, event: Event, now: float) -> SitePeaks:
+    """A node that has moved counts where it was during `event`. A quarantine applies to earlier peaks too."""
+    event_roster = select_event_roster(connection, event, roster)
+    stations, event_ids = merge_stations(event_roster, roster), (event.event_id, *event.linked_event_ids)
+    rows = connection.execute(sa.select(peak_reports).where(peak_reports.c.event_id.in_(event_ids)))
+    reports = [(row.node_index, msgspec.msgpack.decode(row.report, type=PeakReport)) for row in rows]
+    peaks = merge_reports(event_roster, stations, event.solution, reports, now)
+    recorded = {
+        index: peak for index, peak in select_peaks(connection, event).items() if index < len(peaks.peak)
+    }
+    peaks.peak[list(recorded)] = list(recorded.values())
+    peaks.is_measured[list(recorded)], peaks.silence_time[list(recorded)] = True, np.nan
+    if np.isfinite(peaks.silence_time).any():
+        _clear_returned_nodes(connection, peaks)
+    excluded = [*event_roster.quarantined_indexes.tolist(), *roster.quarantined_indexes.tolist()]
+    excluded += select_quarantined_nodes(event_roster, roster, set(np.flatnonzero(peaks.peak).tolist()))
+    peaks.peak[[index for index in excluded if index < len(peaks.peak)]] = 0.0
+    return reduce_to_sites(peaks, stations)
+
+
+def merge_reports(
+    roster: Roster,
+    stations: StationTable,
+    solution: Solution,
+    reports: Sequence[tuple[int, PeakReport]],
+    now: float,
+) -> SitePeaks:
+    """Return a row for each node, whose peak can be 0. A report counts only in its sender's district."""
+    count = len(stations.latitude)
+    districts = _list_districts(roster, count) if reports else np.zeros(count, int)
+    peaks, end_times, states = np.zeros(count), np.full(count, -np.inf), np.zeros(count, np.uint8)
+    report_times = np.full(count, now - _REPORT_DELAY_S_MAX)
+    for sender, report in sorted(reports, key=lambda pair: pair[1].time):
+        rows = report.unpack_rows()
+        rows = rows[rows["node_index"] < count]
+        rows = rows[districts[rows["node_index"]] == (districts[sender] if sender < count else -2)]
+        indexes, times = rows["node_index"], report.start_time + rows["end_s"].astype(float)
+        peaks[indexes] = np.maximum(peaks[indexes], rows["peak"])
+        report_times[indexes] = np.maximum(report_times[indexes], min(now, report.time))
+        is_current = times > end_times[indexes] - 0.1  # `end_s` is rounded.
+        end_times[indexes[is_current]], states[indexes[is_current]] = (
+            times[is_current],
+            rows["state"][is_current],
+        )
+    distances_km = compute_distance_km(
+        solution.latitude, solution.longitude, stations.latitude, stations.longitude
+    )
+    s_times = solution.origin_time + np.hypot(distances_km, solution.depth_km) / S_VELOCITY_KM_S
+    has_ended = (states == PeakState.ENDED) & (end_times > s_times - _S_TIME_ERROR_S)
+    # A P wave's coda can end before the S wave, whose first update is then due.
+    is_lost = ~has_ended & (report_times > np.maximum(end_times, s_times) + _UPDATE_GAP_S_MAX)
+    is_lost |= states == PeakState.OVERDUE
+    is_measured = has_ended | (~is_lost & (end_times > s_times + _S_RISE_S))
+    s_peaks, p_peaks = (
+        compute_peak_acceleration(relation, solution.magnitude, distances_km, solution.depth_km)
+        for relation in (S_HORIZONTAL_SOIL, P_VERTICAL_SOIL)
+    )
+    peaks *= np.where(~is_measured & (end_times < s_times), s_peaks / p_peaks, 1.0)
+    silence_times = np.where(is_lost & (peaks > 0), end_times, np.nan)
+    return SitePeaks(
+        np.arange(count), stations.latitude, stations.longitude, peaks, is_measured, silence_times
+    )
+
+
+def reduce_to_sites(node_peaks: SitePeaks, stations: StationTable) -> SitePeaks:
+    """A site has its highest measured peak, and is silent only if all its nodes that have picked are."""
+    peaks = node_peaks.select_rows(node_peaks.peak > 0)
+    peaks = peaks.select_rows(np.lexsort((-peaks.peak, np.isfinite(peaks.silence_time), ~peaks.is_measured)))
+    return peaks.select_rows(np.unique(stations.site_index[peaks.node_index], return_index=True)[1])
+
+
+def _clear_returned_nodes(connection: sa.Connection, peaks: SitePeaks) -> None:
+    """A node can have uploaded for one interval between its last update and its failure."""
+    start_time_ms = round(1000 * (np.nanmin(peaks.silence_time) + _UPDATE_GAP_S_MAX))
+    statement = sa.select(nodes.c.node_index, nodes.c.contact_time_ms).where(
+        nodes.c.contact_time_ms > start_time_ms, nodes.c.node_index < len(peaks.peak)
+    )
+    contacts = dict(connection.execute(statement).all())
+    indexes, times = np.fromiter(contacts, int), np.fromiter(contacts.values(), float) / 1000
+    peaks.silence_time[indexes[times > peaks.silence_time[indexes] + _UPDATE_GAP_S_MAX]] = np.nan
+
+
+def _list_districts(roster: Roster, node_count: int) -> IndexArray:
+    districts, topology = np.full(node_count, -1), roster.topology
+    for district, cells in enumerate(topology.district_cells):
+        districts[np.concatenate(topology.cell_members[cells.start : cells.stop])] = district
+    return districts
