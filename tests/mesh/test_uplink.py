@@ -56,4 +56,5 @@ def test_associator_fills_its_uplink_only_with_a_version_that_alarms(intensity, 
                 len({item.peer for item in datagrams if item.message_type == "Announcement"} & aggregators)
             )
     assert (counts[2] < cell_count / 2) == is_paced
-    assert min(counts[0], counts[3]) >= cell_count
+    assert cell_count > counts[0] >= 2 * cell_count // 3, "expected only the third copies to wait"
+    assert min(counts[1], counts[3]) >= cell_count

@@ -1,7 +1,7 @@
 """The hop of a certificate from an associator to its cells, which takes a home uplink 0.3 s.
 
-A router's queue has no priorities. A refinement therefore leaves only while the uplink is idle, so that
-proposals, shaking reports and urgent versions never wait behind one.
+A router's queue has no priorities. A refinement, or a cell's third copy, therefore leaves only while the
+uplink is idle, so that proposals, shaking reports and urgent versions never wait behind one.
 """
 
 from itertools import compress
@@ -15,6 +15,7 @@ from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Role
+from quakemesh.protocol.topology import REPLICA_COUNT
 
 _WAITING_COUNT_MAX = 512
 _SENDER_SILENCE_S_MAX = 3.0
@@ -41,9 +42,12 @@ class DistrictRelay:
         urgent_members = set(compress(members, self._urgency.mark_members(entry, members).tolist()))
         can_wait = entry.can_start_warning(self._clock)
         position = self._routes.get_district_route(district).get_own_position()
-        for cell in cells:
-            is_refinement = can_wait and urgent_members.isdisjoint(topology.cell_members[cell].tolist())
-            if is_refinement and len(self._waiting_entries) < _WAITING_COUNT_MAX:
+        is_shared = not (entry.is_emergency or self._member.is_network_small)
+        # Each associator begins with another third of the cells. Two aggregators reach all of a cell.
+        for turn, cell in sorted(((cell - position) % REPLICA_COUNT, cell) for cell in cells):
+            is_third_copy = is_shared and turn == REPLICA_COUNT - 1
+            is_urgent = not (is_third_copy or urgent_members.isdisjoint(topology.cell_members[cell].tolist()))
+            if can_wait and not is_urgent and len(self._waiting_entries) < _WAITING_COUNT_MAX:
                 self._waiting_entries[event_id, entry.is_emergency, cell] = entry
             else:
                 self._waiting_entries.pop((event_id, entry.is_emergency, cell), None)

@@ -33,6 +33,7 @@ _MONITOR_DURATION_S = 1.5
 # Less than the interval of a picker that keeps up with its sensor.
 _BURST_S = 0.03
 _BUSY_PROBE_RATIO = 2
+_SUMMARY_ACK_INTERVAL_S = 0.3
 _HEARTBEAT_GAP_S_MAX = 0.95 * IDLE_TIMEOUT_S
 _PUBLICATION_COUNT_MAX = 32
 _PUBLICATION_LIFETIME_S = 3.0
@@ -276,10 +277,22 @@ class Route(Candidates):
                 self._pacing_timer.start(delay_s)
                 continue
             publication.sent_times[target] = self._clock.monotonic
-            if not publication.needs_ack or (pacer and not pacer.try_request_ack(target)):
+            if not publication.needs_ack or (
+                pacer and (self._has_just_confirmed(target) or not pacer.try_request_ack(target))
+            ):
                 self._channel.send(target, publication.message)
             else:
                 self._channel.send_reliably(target, (self.role, key), publication.message)
+
+    def _has_just_confirmed(self, associator: int) -> bool:
+        """The acknowledgements for all dense cells would fill a home uplink. The next cell's summary checks
+        the associator again, and a busy sender still needs acknowledgements to pace its summaries.
+        """
+        return (
+            self._member.is_cell_dense
+            and self._channel.uplink.is_idle
+            and self._detector.is_reachable(associator, self._clock.monotonic - _SUMMARY_ACK_INTERVAL_S)
+        )
 
     def _is_copy_needed(self, publication: _Publication, target: int) -> bool:
         if (sent_time := publication.sent_times.get(target)) is None:
