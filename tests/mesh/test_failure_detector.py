@@ -155,6 +155,15 @@ def test_isolated_node_looks_for_peers_faster_while_an_alert_may_be_live(has_pic
     assert len(node.sent_counts) - peer_count == pytest.approx(expected_count, rel=0.15)
 
 
+def test_isolated_node_does_not_repeat_bulk_probes_after_each_timeout():
+    node, peers = Node({}), range(10, 50)
+    node.probe_peers(range(50, 60), wait_s=1)
+    for _ in range(10):
+        node.probes.request_results(peers, 0.3, is_bulk=True)
+        node.run_for(0.4)
+    assert sum(node.sent_counts[peer] for peer in peers) < 2 * len(peers)
+
+
 def test_slow_peer_causes_retransmissions_only_until_its_first_answer():
     node = Node(dict.fromkeys(range(10, 16), 0.03) | {PEER: 0.2})
     node.probe_peers(node.round_trips_s, wait_s=0.5)

@@ -105,6 +105,17 @@ def test_relayed_path_uses_one_relay_until_an_answer_is_overdue(members):
     assert send_ping() == {TARGET, *RELAYS}
 
 
+def test_copies_of_probes_for_a_silent_peer_back_off(members):
+    counts = []
+    for _ in range(40):
+        members.links[SENDER].send_message(TARGET, Ping(), needs_ack=True)
+        counts.append(len(members.take_outbox(SENDER)))
+        members.advance_clock(0.75)
+    assert Counter(counts) == {1 + len(RELAYS): 7, 1: 33}
+    members.links[SENDER].send_message(TARGET, ANNOUNCEMENT, needs_ack=True)
+    assert len(members.take_outbox(SENDER)) == 1 + len(RELAYS)
+
+
 def fill_uplink(members, member):
     members.links[member].table.uplink.add_datagram(bytes(60_000), "Announcement")
 

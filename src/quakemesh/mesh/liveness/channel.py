@@ -125,9 +125,13 @@ class Channel:
     def send_probe(self, peer: int) -> None:
         self.send_reliably(peer, Ping, _PING)
 
-    def send_indirect_probe(self, peer: int, relay: int) -> None:
-        """Where relays also carry the traffic of homes behind NAT, the probe takes only idle uplinks."""
-        now, is_redundant = self._clock.monotonic, self._links.table.relay_assignment.is_needed
+    def send_single_probe(self, peer: int, relay: int | None = None) -> None:
+        """Send a probe whose answer counts, but whose loss does not.
+
+        Where relays also carry the traffic of homes behind NAT, an indirect one takes only idle uplinks.
+        """
+        now = self._clock.monotonic
+        is_redundant = relay is not None and self._links.table.relay_assignment.is_needed
         probe = _Transmission(Ping, _PING, now, now)
         self._send_datagram(peer, self._get_path(peer), probe, relay, is_redundant)
 

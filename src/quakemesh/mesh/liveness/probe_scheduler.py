@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Iterable, Sequence
 from itertools import filterfalse
 
+import numpy as np
 from cachetools import LRUCache
 
 from quakemesh.mesh.liveness.channel import Channel
@@ -30,6 +31,7 @@ _RECOVERY_PROBE_COUNT = 4
 _OUTAGE_S_MIN = 1.0
 _INDIRECT_PEER_COUNT_MAX = 256
 _RELAY_COUNT = 3
+_ISOLATED_RESULT_AGE_S = 5.0
 _DISCOVERY_INTERVAL_S = 1.0
 _DISCOVERY_BURST = 64
 _DISCOVERY_RATE_PER_S = 8
@@ -69,6 +71,9 @@ class ProbeScheduler:
         """
         detector = self._detector
         age_s_max += detector.health.penalty_s
+        if is_bulk and detector.connectivity.is_isolated:
+            # No peer becomes a suspect then, so each timeout would lead to the next probe.
+            age_s_max = max(age_s_max, _ISOLATED_RESULT_AGE_S)
         for peer in peers:
             if detector.get_result_age_s(peer) >= age_s_max:
                 self._probe_peer(peer, RESERVED_PROBE_COUNT if is_bulk else 0)
@@ -157,19 +162,29 @@ class ProbeScheduler:
     ) -> None:
         if self._charge_probe(reserved_count):
             for relay in self._relays.select_relays(peer, rankings, relay_count):
-                self._channel.send_indirect_probe(peer, relay)
+                self._channel.send_single_probe(peer, relay)
 
     def _discover_peers(self) -> None:
         """Random probes notice the end of a dropout, and let the nodes of a scattered fragment meet."""
         if not self._detector.connectivity.is_isolated:
             return
         self._discovery_timer.start(_DISCOVERY_INTERVAL_S)
-        member_count = len(self._member.roster)
+        members = np.arange(len(self._member.roster))
+        if not self._member.is_network_small:
+            # The others answer only through one of these, and would each cost a copy for every relay.
+            members = members[self._member.roster.is_reachable]
         health = self._detector.health
         # The search of the node's own cell comes first.
         has_searched = self._detector.connectivity.get_uncertainty_s() >= 1.5 * health.answer_delay_s
         is_urgent = self._phase.current is Phase.DETECTING and health.is_prompt and has_searched
         count = _DISCOVERY_BURST if is_urgent else _DISCOVERY_RATE_PER_S if self._phase.has_fresh_pick else 1
-        for peer in self._rng.sample(range(member_count), min(member_count, count)):
-            if self._discovery_budget.take_token(self._clock.monotonic):
+        # The misses of a burst show how scattered a fragment is.
+        is_burst = is_urgent and self._discovery_budget.tokens > _DISCOVERY_RATE_PER_S
+        for peer in members[self._rng.sample(range(len(members)), min(len(members), count))].tolist():
+            if not self._discovery_budget.take_token(self._clock.monotonic):
+                return
+            if is_burst or self._member.is_network_small:
                 self._probe_peer(peer)
+            elif peer != self._member.node_index:
+                # Only an answer matters, and waiting for a timeout would wake the process four times.
+                self._channel.send_single_probe(peer)

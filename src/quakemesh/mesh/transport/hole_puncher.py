@@ -15,6 +15,7 @@ from quakemesh.protocol.roster import Address
 
 _OFFER_INTERVAL_S_MIN = 1.0
 _OFFER_INTERVAL_S_MAX = 300.0
+_OFFER_INTERVAL_RATIO = 4
 
 
 class HolePuncher:
@@ -58,7 +59,7 @@ class HolePuncher:
 
     def _extend_backoff(self, link: Link) -> None:
         if (now := self._table.clock.monotonic) >= link.next_offer_time:
-            interval_s = 2 * link.offer_interval_s or _OFFER_INTERVAL_S_MIN
+            interval_s = _OFFER_INTERVAL_RATIO * link.offer_interval_s or _OFFER_INTERVAL_S_MIN
             link.offer_interval_s = min(_OFFER_INTERVAL_S_MAX, interval_s)
             link.next_offer_time = now + link.offer_interval_s
 

@@ -58,6 +58,8 @@ class Link:
     """The relay through which a datagram last arrived, at `relayed_time`."""
     relayed_time: float = -math.inf
     unanswered_since: float = math.inf
+    copied_time: float = -math.inf
+    """When a probe last took all paths, after a long silence."""
     needs_lookup: bool = False
     """Whether an answer was requested since the last lookup."""
     challenged_time: float = -math.inf

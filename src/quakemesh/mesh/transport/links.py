@@ -16,11 +16,13 @@ from quakemesh.mesh.transport.link_table import PEER_COUNT_MAX as PEER_COUNT_MAX
 from quakemesh.mesh.transport.path_maintainer import PathMaintainer
 from quakemesh.mesh.transport.path_validator import PathValidator
 from quakemesh.protocol import frames, wire
-from quakemesh.protocol.messages import Message
+from quakemesh.protocol.messages import Heartbeat, Message, Ping
 from quakemesh.protocol.roster import Address, Roster
 
 _PATH_TIMEOUT_S_MIN = 0.1
 _DIRECT_SILENCE_S_MAX = 1.0
+_COPY_WAIT_S_MAX = 1.0
+_PROBE_TYPES = (Ping.__name__, Heartbeat.__name__)
 
 _Received = tuple[wire.Header, Message]
 
@@ -144,7 +146,14 @@ class Links:
 
     def _send_on_paths(self, link: Link, payload: bytes, message_type: str) -> None:
         """Only the first path is certain to be used. The others carry copies while their uplinks are idle."""
-        for index, relay in enumerate(self._select_paths(link)):
+        paths, now = self._select_paths(link), self._clock.monotonic
+        if message_type in _PROBE_TYPES and (wait_s := now - link.unanswered_since) > _COPY_WAIT_S_MAX:
+            # The peer has probably failed, so the copies back off exponentially.
+            if now - link.copied_time < wait_s / 2:
+                del paths[1:]
+            else:
+                link.copied_time = now
+        for index, relay in enumerate(paths):
             if relay is not None:
                 self._relay.send_request(frames.RelayRequest(link.peer, payload, False, index > 0), [relay])
             elif not index or self.table.uplink.is_idle:

@@ -99,7 +99,10 @@ class PathMaintainer:
             self._send_keepalive(link)
         if not assignment.is_needed:
             return math.inf
-        self._look_up_unanswered_peers()
+        # A node that hears nobody has probably lost its own link.
+        cutoff_time = table.clock.monotonic - PATH_LIFETIME_S
+        if not has_no_relay or any(link.direct_time > cutoff_time for link in targets):
+            self._look_up_unanswered_peers()
         if self._round_count % _ROUNDS_PER_KEEPALIVE == 0:
             self._admit_standby_aggregators()
         # The first round learns this node's own address.
