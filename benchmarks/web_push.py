@@ -72,8 +72,8 @@ def _plan_sender(push: PushConfig, gateway_count: int, worker_count: int) -> tup
     config = GatewayConfig(
         upstream=UpstreamConfig((), ""),
         worker_count=worker_count,
-        page=PageConfig(domain=domains),
-        push=msgspec.structs.replace(push, gateway_url=urls[0]),
+        page=PageConfig(domain=domains, gateway_url=urls[0]),
+        push=msgspec.structs.replace(push, is_shared=True),
     )
     return plan_senders(config)[0], assign_ranges(config)
 

@@ -23,7 +23,7 @@ Only changed pages are written.
 The refresh downloaded the whole shard every minute, which a study (by a model) put at 48 CPU seconds of the catalog for two copies of the city. It now reads a log of changes, in the
 database because several catalog processes can write. Its cursor has a random token, since a restored database reuses the numbers. The gain has not been measured at that size.
 
-With `gateway_url`, 4,096 ranges of IDs go to gateways by rendezvous hashing. Dealing them out in turn would be more even, but adding one gateway would then move both copies of most ranges.
+With `is_shared`, 4,096 ranges of IDs go to gateways by rendezvous hashing. Dealing them out in turn would be more even, but adding one gateway would then move both copies of most ranges.
 
 ## Measurements
 

@@ -86,6 +86,27 @@ its start takes 3.2-3.5 CPU seconds against 0.2-0.3.
 The medians differ by a factor of 8.1, so **the aim of ten times is missed**. An alarm took 0.41-1.10 s against 4.7-5.7 s. Why a49032f's runs
 differ by a factor of 1.8 was not investigated.
 
+## The whole city's list
+
+The benchmark now stores 2.1 million subscriptions, and gives one sender its share among eight gateways of eight cores: 65,600, since each subscription has two senders. The former figure
+of 2.5 s for the city had forgotten that factor. Loading was no problem: 12 to 21 s at a first start, nearly all of it key agreements, with no stall of the event loop over 0.06 s.
+
+The gap was that both senders went through the same areas in the same order, so the second copy gained nothing while both worked. The hash that chooses the two already ranks them.
+A sender now serves the ranges for which it is first, and then the others. The table has the p99 in seconds of three alarms, for the subscriptions that depend on this sender: all before,
+and now the half for which it is first.
+
+| Interval | Before | After |
+|---|---|---|
+| 6 s, one run each | 3.6, 4.4, 4.8 | 1.7, 2.1, 2.8 |
+| 2 s, alternating | 12.9, 12.1, 10.2 | 2.1, 1.9, 2.0 |
+| | 13.3, 12.5, 10.4 | 8.2, 6.6, 4.9 |
+| | 15.4, 15.2, 13.5 | 8.4, 7.8, 5.9 |
+| 6 s, one of four domains down, one run | As above | 5.3, 5.3, 5.1 |
+
+At an interval of 2 s, the sender keeps up only at 16,000 messages a second. The first run nearly had that, and the others had 12,500. The run with a domain down was the slowest, at 11,800 per CPU
+second. The order costs something there: a gateway watches only its partners, so the phones of a dead gateway that no sender of theirs watches get their alarm in the second half of the pass, even those nearest
+the epicenter. Choosing the second sender among the first's partners would avoid that, but a new gateway could then move both copies of a range. The cost of a message is unchanged.
+
 ## Dead subscriptions
 
 The suffix check accepted any invented subdomain, and each failure held one of 128 senders for a quarter of a second, three times.

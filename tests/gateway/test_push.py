@@ -176,7 +176,7 @@ async def test_backups_follow_a_senders_own_recipients_unless_their_first_sender
     service.is_responsive.clear()
     devices = [create_device(*item) for item in ((1, 0), (2, 1), (0, 2), (0, 3))]
     roles = {0: frozenset(), 1: frozenset({"partner-1"}), 2: frozenset({"partner-2", "unwatched"})}
-    fields = {"gateway_url": "http://unused", "shard_count": 3, "shard_indexes": (0, 1, 2)}
+    fields = {"is_shared": True, "shard_count": 3, "shard_indexes": (0, 1, 2)}
     push_sender, _ = await start_sender([service], devices, roles=roles, **fields)
     push_sender.publish(network.issue_alert(magnitude=7.5))
     await service.wait_for_requests(1)

@@ -18,19 +18,26 @@ from tests.gateway.test_push import save_devices
 SERVICE = "http://127.0.0.1:1"
 
 
-def plan_gateways(push, worker_count=2, **gateway_counts):
-    """Return the senders' configurations by the URL of their gateway, whose host is its domain."""
+def configure_gateways(push, worker_count=2, **gateway_counts):
+    """Return the configurations by the URL of their gateway, whose host is its domain."""
     domains = tuple(
         DomainConfig(name, tuple(f"http://{name}/{index}" for index in range(count)))
         for name, count in gateway_counts.items()
     )
-    config = GatewayConfig(
-        upstream=UpstreamConfig((), ""), page=PageConfig(domain=domains), worker_count=worker_count
-    )
-    return {
-        url: plan_senders(replace(config, push=replace(push, gateway_url=url)))
-        for url in config.page.peer_urls
+    fields = {
+        "upstream": UpstreamConfig((), ""),
+        "worker_count": worker_count,
+        "push": replace(push, is_shared=True),
     }
+    return {
+        url: GatewayConfig(page=PageConfig(domain=domains, gateway_url=url), **fields)
+        for domain in domains
+        for url in domain.urls
+    }
+
+
+def plan_gateways(push, **gateway_counts):
+    return {url: plan_senders(config) for url, config in configure_gateways(push, **gateway_counts).items()}
 
 
 def list_holders(plans):
@@ -57,15 +64,12 @@ def test_every_subscription_has_senders_in_two_domains_and_keeps_one_when_a_gate
 
 def test_every_range_has_one_first_sender_whose_domain_its_backup_knows(tmp_path):
     _, push = create_push_setup(tmp_path, SERVICE)
-    page = PageConfig(
-        domain=tuple(DomainConfig(name, (f"http://{name}1", f"http://{name}2")) for name in "abc")
-    )
-    config, roles = GatewayConfig(upstream=UpstreamConfig((), ""), page=page), defaultdict(list)
-    for url in page.peer_urls:
-        for index, first_urls in assign_ranges(replace(config, push=replace(push, gateway_url=url))).items():
+    roles = defaultdict(list)
+    for url, config in configure_gateways(push, a=2, b=2, c=2).items():
+        for index, first_urls in assign_ranges(config).items():
             roles[index].append((len(first_urls), first_urls, url))
     for (_, no_urls, first_url), (_, first_urls, _) in (sorted(roles[index]) for index in range(RANGE_COUNT)):
-        assert (no_urls, first_urls) == (set(), {first_url[:-1] + "1", first_url[:-1] + "2"})
+        assert (no_urls, first_urls) == (set(), {first_url[:-1] + "1", first_url[:-1] + "0"})
 
 
 @pytest.mark.parametrize(("gateway_count", "expected_count"), [(1, 1), (3, 2)])
@@ -75,11 +79,11 @@ def test_single_domain_has_as_many_copies_as_it_can(tmp_path, gateway_count, exp
 
 
 @pytest.mark.parametrize(
-    ("fields", "message"), [({"gateway_url": "http://b"}, "is in no"), ({"shard_count": 2}, "neither")]
+    ("url", "shard_count", "message"), [(None, 1, "expected page.gateway_url"), ("http://a/", 2, "neither")]
 )
-def test_unlisted_url_and_manual_shards_are_refused(tmp_path, fields, message):
-    push = replace(create_push_setup(tmp_path, SERVICE)[1], **{"gateway_url": "http://a/"} | fields)
-    page = PageConfig(domain=(DomainConfig("a", ("http://a",)),))
+def test_sharing_without_a_url_or_with_manual_shards_is_refused(tmp_path, url, shard_count, message):
+    push = replace(create_push_setup(tmp_path, SERVICE)[1], is_shared=True, shard_count=shard_count)
+    page = PageConfig(domain=(DomainConfig("a", ("http://a",)),), gateway_url=url)
     with pytest.raises(ValueError, match=message):
         GatewayConfig(upstream=UpstreamConfig((), ""), page=page, push=push)
 

@@ -175,8 +175,8 @@ class PushConfig(Table, frozen=True):
     alarm_intensity: Intensity = DEFAULT_ALARM_INTENSITY
     shard_count: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 1
     shard_indexes: tuple[int, ...] | None = None
-    gateway_url: HttpUrl | None = None
-    """This gateway's URL in `[[page.domain]]`. With it, the gateways divide the subscriptions."""
+    is_shared: bool = False
+    """The gateways of `[[page.domain]]` divide the subscriptions, so all of them must set it."""
     refresh_interval_s: Annotated[float, msgspec.Meta(gt=0)] = 60.0
     service_origins: tuple[ServiceOrigin, ...] = _BROWSER_PUSH_SERVICES
     priority_codes: tuple[Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9-]{12,64}\Z")], ...] = ()
@@ -215,13 +215,11 @@ class GatewayConfig(Table, frozen=True):
     def __post_init__(self) -> None:
         if (self.mesh is None) == (self.upstream is None):
             raise ValueError("expected exactly one of the tables [mesh] and [upstream]")
-        if self.push is not None and (url := self.push.gateway_url) is not None:
-            if self.page.backup_urls or url.rstrip("/") not in {
-                item.rstrip("/") for item in self.page.peer_urls
-            }:
-                raise ValueError(f"push.gateway_url: {url} is in no [[page.domain]] table")
+        if self.push is not None and self.push.is_shared:
+            if self.page.gateway_url is None:
+                raise ValueError("push.is_shared: expected page.gateway_url and [[page.domain]] tables")
             if (self.push.shard_count, self.push.shard_indexes) != (1, None):
-                raise ValueError("push.gateway_url: expected neither shard_count nor shard_indexes with it")
+                raise ValueError("push.is_shared: expected neither shard_count nor shard_indexes with it")
         if self.mesh is None and self.silent_test != SilentTestConfig():
             raise ValueError(
                 "[silent_test] needs [mesh]; add this gateway to its upstream's silent_test.urls"

@@ -21,7 +21,7 @@ def plan_senders(config: GatewayConfig) -> dict[int, PushConfig]:
     """Return the configuration of each sender process, by its shard index."""
     if (push := config.push) is None:
         return {}
-    if push.gateway_url is None:
+    if not push.is_shared:
         return dict.fromkeys(
             range(push.shard_count) if push.shard_indexes is None else push.shard_indexes, push
         )
@@ -34,8 +34,8 @@ def plan_senders(config: GatewayConfig) -> dict[int, PushConfig]:
 
 
 def assign_ranges(config: GatewayConfig) -> RangeRoles:
-    """Return this gateway's ranges, which are none without `push.gateway_url`."""
-    if config.push is None or config.push.gateway_url is None:
+    """Return this gateway's ranges, which are none without `push.is_shared`."""
+    if config.push is None or not config.push.is_shared or config.page.gateway_url is None:
         return {}
     urls = [url.rstrip("/") for url in config.page.peer_urls]
     digests = b"".join(hashlib.shake_128(url.encode()).digest(8 * RANGE_COUNT) for url in urls)
@@ -44,7 +44,7 @@ def assign_ranges(config: GatewayConfig) -> RangeRoles:
     domains = np.array(names if len(config.page.domain) > 1 else urls)
     firsts = scores.argmax(axis=0)
     seconds = np.where(domains[:, np.newaxis] == domains[firsts], 0, scores).argmax(axis=0)
-    own_index = urls.index(config.push.gateway_url.rstrip("/"))
+    own_index = urls.index(config.page.gateway_url.rstrip("/"))
     domain_urls = [frozenset(np.compress(domains == domain, urls).tolist()) for domain in domains]
     domain_urls[own_index] = frozenset()
     own_ranges = np.flatnonzero((firsts == own_index) | (seconds == own_index)).tolist()

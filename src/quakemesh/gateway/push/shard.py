@@ -84,9 +84,9 @@ class Shard:
         self._config = config
         self._roles = roles or {}
         self._shard_index = shard_index
-        self._ranges = frozenset((config.shard_indexes or ()) if config.gateway_url else [shard_index])
+        self._ranges = frozenset((config.shard_indexes or ()) if config.is_shared else [shard_index])
         """Of `config.shard_count`. A shard that was assigned by `plan_senders` consists of many."""
-        self._assigned_ranges = sorted(self._ranges) if config.gateway_url else []
+        self._assigned_ranges = sorted(self._ranges) if config.is_shared else []
         self._file = None if path is None else ShardFile(path)
         self._on_added = on_added
         self._store = SubscriptionStore(config)
