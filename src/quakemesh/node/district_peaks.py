@@ -53,6 +53,7 @@ class _Quake:
     """Emptied at the end of the collection."""
     report: PeakReport | None = None
     is_delivered: bool = True
+    has_ongoing_node: bool = False
 
     def add_observation(self, observation: Observation) -> None:
         end_time = observation.arrival_time + observation.duration_s
@@ -106,8 +107,8 @@ class DistrictPeaks:
             for observation in observations:
                 if observation.arrival_time + observation.duration_s < end_time:
                     quake.add_observation(observation)
-            if quake.nodes:
-                self._update_report(warning_id, quake, now, is_over=now > end_time)
+            if quake.nodes and (observations or quake.has_ongoing_node):
+                self._update_report(warning_id, quake, now, end_time)
 
     def list_due_reports(self) -> list[PeakReport]:
         return [item.report for item in self._quakes.values() if item.report and not item.is_delivered]
@@ -125,16 +126,13 @@ class DistrictPeaks:
         return min((solution.origin_time for solution in larger), default=math.inf)
 
     @staticmethod
-    def _update_report(warning_id: str, quake: _Quake, now: float, is_over: bool) -> None:
-        rows = [
-            (
-                index,
-                node.peak,
-                node.end_time - quake.start_time,
-                PeakState.ENDED if is_over else node.compute_state(now),
-            )
-            for index, node in quake.nodes.items()
-        ]
+    def _update_report(warning_id: str, quake: _Quake, now: float, end_time: float) -> None:
+        rows, quake.has_ongoing_node = [], False
+        for index, node in quake.nodes.items():
+            if (state := node.compute_state(min(now, end_time))) is PeakState.ONGOING and now > end_time:
+                state = PeakState.ENDED
+            quake.has_ongoing_node |= state is PeakState.ONGOING
+            rows.append((index, node.peak, node.end_time - quake.start_time, state))
         data = np.array(rows, PEAK_ROW).tobytes()
         if quake.report is None or data != quake.report.rows:
             quake.report, quake.is_delivered = PeakReport(warning_id, quake.start_time, now, data), False

@@ -3,13 +3,11 @@
 import asyncio
 import functools
 import time
-from collections.abc import Callable, Coroutine
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 import numpy as np
 from aiohttp import web
-from cachetools import LRUCache
 
 from quakemesh.catalog.api.events import EventParameters, require_event
 from quakemesh.catalog.api.member_requests import answer_member
@@ -21,6 +19,7 @@ from quakemesh.catalog.shaking import exports
 from quakemesh.catalog.shaking.grid import summarize_public_areas
 from quakemesh.catalog.shaking.rescue_map import RescueMap, build_rescue_map
 from quakemesh.catalog.shaking.sites import SitePeaks, insert_peak_reports, reduce_to_sites, select_site_peaks
+from quakemesh.catalog.shared_results import SharedResults
 from quakemesh.member.request_batcher import RequestBatcher
 from quakemesh.protocol.peak_reports import PEAK_REPORTS, PeakReport
 from quakemesh.protocol.roster import Roster
@@ -30,12 +29,9 @@ _PATH = "/v1/events/{event_id}"
 _UPLOAD_DURATION_S_MAX = 2 * 3600
 _COMMIT_INTERVAL_S = 0.25
 _BATCH_SIZE_MAX = 2000
-_CACHE_S_PER_NODE = 1 / 38_000
-"""A city's map is computed once a second, and a pilot's for each request."""
+_CITY_CACHE_S = 1.0
 _PUBLIC_HEADERS = {"Access-Control-Allow-Origin": "*"}
 _PRIVATE_HEADERS = {"Cache-Control": "no-store"}
-
-_ResultT = TypeVar("_ResultT")
 
 
 class _MapParameters(EventParameters, frozen=True):
@@ -48,7 +44,8 @@ class ShakingService:
         self._batcher = RequestBatcher[tuple[int, PeakReport], set[str]](
             lambda reports: catalog.write(insert_peak_reports, reports), _BATCH_SIZE_MAX
         )
-        self._results: LRUCache[tuple[str, str], tuple[float, asyncio.Task[Any]]] = LRUCache(8)
+        self._public_maps = SharedResults[dict[str, Any]](catalog, _CITY_CACHE_S)
+        self._rescue_maps = SharedResults[RescueMap](catalog, _CITY_CACHE_S)
 
     def build_routes(self) -> list[web.RouteDef]:
         return [
@@ -80,7 +77,9 @@ class ShakingService:
                 else rescue_map
             )
         else:
-            public_map = await self._share_result("public", event, self._build_public_map)
+            public_map = await self._public_maps.fetch_result(
+                event.event_id, lambda: self._build_public_map(event)
+            )
             body = exports.build_public_geojson(public_map["areas"]) if is_geojson else public_map
         return web.Response(
             body=msgspec.json.encode(body),
@@ -110,28 +109,16 @@ class ShakingService:
         }
 
     async def _fetch_rescue_map(self, event: Event) -> RescueMap:
-        async def build_map(event: Event) -> RescueMap:
+        async def build_map() -> RescueMap:
             sites, path = await self._select_sites(event), self._catalog.config.facilities_file
             return await asyncio.to_thread(build_rescue_map, self._catalog.roster, event, sites, path)
 
         if event.alert.drill:
             raise web.HTTPNotFound(text=f"event {event.event_id} is a drill, which has no shaking")
-        return await self._share_result("rescue", event, build_map)
+        return await self._rescue_maps.fetch_result(event.event_id, build_map)
 
     async def _select_sites(self, event: Event) -> SitePeaks:
         return await self._catalog.read(select_site_peaks, self._catalog.roster, event, time.time())
-
-    async def _share_result(
-        self, name: str, event: Event, compute: Callable[[Event], Coroutine[Any, Any, _ResultT]]
-    ) -> _ResultT:
-        """Every gateway's workers ask for the map while the catalog is busiest."""
-        key, now = (name, event.event_id), time.monotonic()
-        expiry_time, task = self._results.get(key, (0.0, None))
-        if task is None or (task.done() and now > expiry_time):
-            task = asyncio.create_task(compute(event))
-            self._results[key] = now + _CACHE_S_PER_NODE * len(self._catalog.roster), task
-        result: _ResultT = await asyncio.shield(task)
-        return result
 
 
 @functools.lru_cache(maxsize=1)
