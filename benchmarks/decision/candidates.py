@@ -29,6 +29,7 @@ FAMILY_CLASSES = {
 # The prior is the mix of the cases, times these factors.
 FAMILY_WEIGHTS = {
     "burst": 10.0,
+    "hard-burst": 2.5,
     "2-bursts": 3.0,
     "simulated-burst": 2.0,
     "sirens": 2.0,

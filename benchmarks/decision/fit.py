@@ -47,6 +47,7 @@ MONOTONICITY_BATCH_SIZE = 192
 LATE_QUAKE_WEIGHT_MIN = 0.05
 ALERT_ODDS = 30.0
 CONTINUED_LEARNING_RATE = 0.001
+KEPT_ANCHOR_WEIGHT = 8.0
 
 
 def compute_outputs(layers, inputs):
@@ -95,7 +96,7 @@ def compute_decision_weights(labels, losses):
     )
 
 
-def fit_network(inputs, signs, labels, anchor_weights, round_count, seed, initial_layers):
+def fit_network(inputs, signs, labels, anchor_weights, anchor_gains, round_count, seed, initial_layers):
     rng, sizes = np.random.default_rng(seed), (len(signs), *HIDDEN_SIZES, len(NOISE_CLASSES))
     means, deviations = inputs.mean(axis=0, dtype=float), inputs.std(axis=0, dtype=float)
     deviations[deviations == 0] = 1.0
@@ -110,7 +111,7 @@ def fit_network(inputs, signs, labels, anchor_weights, round_count, seed, initia
     optimizer = optax.chain(optax.clip_by_global_norm(1.0), optax.adamw(schedule, weight_decay=WEIGHT_DECAY))
     state = optimizer.init(layers)
     columns = ((inputs - means) / deviations).astype(np.float32, order="C"), labels.classes
-    anchors = np.array(compute_outputs(layers, columns[0])), anchor_weights
+    anchors = np.array(compute_outputs(layers, columns[0])) + anchor_gains[:, None], anchor_weights
 
     @jax.jit
     def take_step(layers, state, *batch):
@@ -152,13 +153,17 @@ def main(
     anchor_weight: float = 1.0,
     other_anchor_weight: float = 0.0,
     shift: float = 0.0,
+    kept_node_count: int = 0,
+    quake_gain: float = 0.0,
     coda: bool = False,
     rounds: int = ROUND_COUNT,
 ):
     """`offset` is the one that `benchmarks.decision.calibrate` added to `initial`. The output keeps it.
 
     `other_anchor_weight` applies the penalty to the cases of `paths` too, which limits overfitting to few.
-    `shift` is added to the log odds, to trade missed quakes for false alerts.
+    `shift` is added to the log odds, to trade missed quakes for false alerts. Networks of fewer nodes than
+    `kept_node_count` and picks files get a far higher penalty, so that they keep their decisions. In the
+    others, the penalty draws the log odds of quakes to `quake_gain` above those of `initial`.
     """
     candidates = load_candidates([*paths, *(anchor or ())])
     case_count = sum(len(np.load(path)["cases"]) for path in paths)
@@ -177,11 +182,15 @@ def main(
         limits[:, : len(model.feature_names)] = model.limits
         initial_networks = split_networks(model, len(names), offset)
     anchor_weights = np.where(candidates.case_indexes < case_count, other_anchor_weight, anchor_weight)
+    labels, cases = label_candidates(candidates), candidates.cases
+    is_kept = (cases.node_count < kept_node_count) | ((cases.format == "file") & (kept_node_count > 0))
+    anchor_weights[is_kept[candidates.case_indexes]] = KEPT_ANCHOR_WEIGHT
+    anchor_gains = quake_gain * ((labels.classes == 0) & ~is_kept[candidates.case_indexes])
     lowest, highest = limits
     inputs = (2 * (features - lowest) / (highest - lowest) - 1).clip(-1, 1)
     signs = [name.startswith(INCREASING_FEATURES) - name.startswith(DECREASING_FEATURES) for name in names]
     with ThreadPoolExecutor() as executor:
-        fit = partial(fit_network, inputs, signs, label_candidates(candidates), anchor_weights, rounds)
+        fit = partial(fit_network, inputs, signs, labels, anchor_weights, anchor_gains, rounds)
         networks = executor.map(fit, range(NETWORK_COUNT), initial_networks)
     layers = [np.array(layer, dtype=float) for layer in zip(*networks, strict=True)]
     layers[-1][:, -1] += offset + shift

@@ -14,7 +14,6 @@ from benchmarks.decision.extract import save_cases, tabulate_case
 from benchmarks.decision.networks import draw_live_nodes
 from benchmarks.detection.burst_samples import Network
 from benchmarks.detection.common import map_seeds
-from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
 from quakemesh.seismology.classification.features import compute_features
 from quakemesh.simulation.city import CITY_AREA_KM2, DISTRICT_NODES_PER_KM2, generate_city_in_area
 from quakemesh.simulation.noise import SMALL_NETWORK_NODE_COUNT
@@ -66,9 +65,7 @@ def record_seed(seed):
     is_live = (
         draw_live_nodes(rng, city) if rng.random() < 0.7 else rng.random(node_count) < rng.uniform(0.1, 0.7)
     )
-    network = _RecordingNetwork(
-        city, is_live, 200 if node_count < 600 and rng.random() < 0.5 else DISTRICT_SIZE_MAX
-    )
+    network = _RecordingNetwork(city, is_live)
     strata = network.list_strata(rng)
     stratum = strata[rng.choice(["bursts: 1", rng.choice(list(strata))])]
     sample = max((stratum.draw_sample() for _ in range(_DRAW_COUNT)), key=lambda sample: sample.margin)

@@ -70,6 +70,7 @@ CaseSet = Literal[
     "coda-noise",
     "early-bursts",
     "wide-bursts",
+    "bursts-ahead",
     "real-pairs",
     "later-phases",
     "batched-overlaps",
@@ -95,6 +96,8 @@ def generate_case_set(case_set, split, seed):
             return generate_early_burst_cases(seed)
         case "wide-bursts":
             return generate_wide_burst_cases(seed)
+        case "bursts-ahead":
+            return generate_burst_ahead_cases(seed)
         case "later-phases":
             return generate_later_phase_cases(split, seed)
         case "real-pairs":
@@ -174,6 +177,18 @@ def generate_wide_burst_cases(seed):
         start_time = trial.p_times.min() + delay_s
         yield from trial.build_cases(3, "summed-coda", trial.add_bursts(start_time), start_time, None, True)
     yield from _generate_second_quake_cases(rng, trial, _EARLY_BURST_DELAY_RANGE_S)
+
+
+def generate_burst_ahead_cases(seed):
+    """Yield bursts that span kilometers, just ahead of the first P wave."""
+    rng = np.random.default_rng([seed, *b"bursts ahead"])
+    node_count = round(draw_log_uniform(rng, SMALL_NETWORK_NODE_COUNT, _WIDE_BURST_NODE_COUNT_MAX))
+    city = generate_city(node_count, "citywide", seed, rng.choice([0.0, 0.2]))
+    trial = _Trial(seed, rng, city, DISTRICT_SIZE_MAX, delay_s_max=0.0)
+    for delay_s in rng.uniform(*_AHEAD_DELAY_RANGE_S, _AHEAD_BURST_COUNT):
+        start_time = trial.p_times.min() + delay_s
+        overlap = trial.add_bursts(start_time)
+        yield from trial.build_cases(5, "summed-mixed", overlap, start_time - 1, trial.p_times)
 
 
 def generate_real_pair_cases(split, seed):

@@ -20,7 +20,6 @@ from benchmarks.detection.common import (
     measure_alarmed_share,
 )
 from benchmarks.detection.waveform_picks import WARM_UP_SAMPLE_COUNT
-from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
 from quakemesh.seismology.association import quake_search
 from quakemesh.seismology.classification import decision_rule, gates
 from quakemesh.seismology.classification.decision_rule import Judgment, Verdict
@@ -56,9 +55,9 @@ class Network:
 
     interval_s = EVALUATION_INTERVAL_S
 
-    def __init__(self, city, is_live=None, district_size_max=DISTRICT_SIZE_MAX):
+    def __init__(self, city, is_live=None):
         self.city, self.stations, self.is_live = city, StationTable.from_stations(city.stations), is_live
-        self.districts = list_districts(self.stations, is_live, district_size_max)
+        self.districts = list_districts(self.stations, is_live)
         self._pick_node = lru_cache(_CACHE_SIZE)(self._pick_node)
         self._pick_background = lru_cache(_CACHE_SIZE // 100)(self._pick_background)
 
@@ -142,9 +141,7 @@ class Stratum:
 
     def draw_sample(self):
         group_index = self._rng.integers(len(self._groups))
-        node_seeds = {
-            node: self._draw_seed() for node in sorted(set().union(*self._get_sources(group_index)))
-        }
+        node_seeds = {node: self._draw_seed() for node in self.list_nodes(group_index)}
         return self._evaluate_sample(Sample(group_index, node_seeds, self._draw_seed()))
 
     def mutate_sample(self, sample, level):
@@ -173,6 +170,9 @@ class Stratum:
     def generate_picks(self, sample):
         group = self._groups[sample.group_index]
         return self._network.generate_picks(group, sample.node_seeds, sample.background_seed)
+
+    def list_nodes(self, group_index):
+        return sorted(set().union(*self._get_sources(group_index)))
 
     def _draw_seed(self):
         return int(self._rng.integers(2**48))

@@ -2,10 +2,10 @@
 
 Plain sampling cannot show a rate under one a year among millions of bursts. The *margin* of a group of bursts
 is the highest amount by which the log odds of any candidate exceed their threshold, so 0 is an alert. A
-population of groups passes through rising levels of the margin. At each level, those below it are replaced by
-mutated copies of the others, and the product of the surviving shares estimates the probability of that level.
+population of groups passes through rising levels of the margin. At each level, it is replaced by mutated
+copies of those that reach it, and the product of the surviving shares estimates that level's probability.
 The levels are fixed and each mutation preserves the generator's distribution, so the estimate is unbiased.
-A population that dies out counts as 0, so the last level with survivors in many cities is the safe bound.
+It is skewed, however: most populations die out, and a few carry the mean. Use many seeds.
 
 Each seed is a new city with one population for each stratum of `coincidences`. With `--steps 0` nothing is
 replaced, which is plain sampling.
@@ -17,36 +17,39 @@ import typer
 from benchmarks.detection.burst_samples import Network
 from benchmarks.detection.common import FIRST_SEED, build_city, map_seeds
 
-LEVELS = (-30, -22, -18, -15, -13, -11, -9.5, -8, -7, -6, -5, -4, -3, -2, -1, 0)
+LEVELS = (-20, -17, -15, -13, -11, -9.5, -8, -6.5, -5, -3.7, -2.4, -1.2, 0)
+FIRST_SAMPLE_FACTOR = 4
 YEARLY_RATE_MIN = 0.01
 """A population that represents less stops, and its last rate counts for all higher levels."""
 
 
-def run_population(rng, stratum, size, step_count, levels=LEVELS):
+def run_population(rng, stratum, size, step_count, levels):
     """Return the yearly rate at each of `levels`, the replay count, and the samples that reach the last."""
-    samples, rate = [stratum.draw_sample() for _ in range(size)], stratum.yearly_count
-    rates, replay_count = [], size
+    samples = [stratum.draw_sample() for _ in range(FIRST_SAMPLE_FACTOR * size)]
+    rate, rates, replay_count = stratum.yearly_count, [], len(samples)
     for level in levels:
         if rate < YEARLY_RATE_MIN:
             return rates + [rate] * (len(levels) - len(rates)), replay_count, []
         survivors = [sample for sample in samples if sample.margin >= level]
+        rng.shuffle(survivors)
         rate *= len(survivors) / len(samples)
         rates.append(rate)
-        samples = list(survivors)
-        for _ in range(size - len(survivors)) if survivors and step_count and level < levels[-1] else ():
-            sample = survivors[rng.integers(len(survivors))]
+        if step_count and survivors and level < levels[-1]:
+            # Leaving the survivors as they are, and mutating only further copies, would bias the estimate.
+            samples = [survivors[index % len(survivors)] for index in range(size)]
             for _ in range(step_count):
-                sample = stratum.mutate_sample(sample, level)
-            samples.append(sample)
-            replay_count += step_count
+                samples = [stratum.mutate_sample(sample, level) for sample in samples]
+            replay_count += step_count * size
+        else:
+            samples = survivors
     return rates, replay_count, samples
 
 
-def run_city(node_count, layout, size, step_count, seed):
+def run_city(node_count, layout, size, step_count, levels, seed):
     """Return by stratum the yearly groups, the replays, the rate at each level and that of alarms."""
     rng, results = np.random.default_rng([seed, *b"splitting"]), {}
     for name, stratum in Network(build_city(node_count, layout, seed)).list_strata(rng).items():
-        rates, replay_count, alerts = run_population(rng, stratum, size, step_count)
+        rates, replay_count, alerts = run_population(rng, stratum, size, step_count, levels)
         alarm_share = np.mean(list(map(stratum.is_alarm, alerts))) if alerts else 1.0
         results[name] = stratum.yearly_count, replay_count, *rates, rates[-1] * alarm_share
     return results
@@ -57,8 +60,8 @@ def format_mean(values):
     return f"{values.mean():.3g} ± {error:.2g} ({np.count_nonzero(values)})"
 
 
-def print_rates(results):
-    names = "groups", "replays in a city", *(f"margin {level}" for level in LEVELS[:-1]), "alerts", "alarms"
+def print_rates(results, levels):
+    names = "groups", "replays in a city", *(f"margin {level}" for level in levels[:-1]), "alerts", "alarms"
     tables = {
         stratum: np.array([result.get(stratum, [0] * len(names)) for result in results])
         for stratum in sorted(set().union(*results))
@@ -72,14 +75,17 @@ def print_rates(results):
 def main(
     nodes: int = 38_000,
     layout: str = "citywide",
-    population: int = 24,
+    population: int = 12,
     steps: int = 2,
+    first_level: float = LEVELS[0],
     first_seed: int = FIRST_SEED,
     seeds: int = 10,
     workers: int = 2,
 ):
-    results = map_seeds(run_city, (nodes, layout, population, steps), first_seed, seeds, workers)
-    print_rates(list(results.values()))
+    """A `first_level` that few groups reach saves time. It is -20 for the city, and -11 for 1,000 nodes."""
+    levels = [level for level in LEVELS if level >= first_level]
+    results = map_seeds(run_city, (nodes, layout, population, steps, levels), first_seed, seeds, workers)
+    print_rates(list(results.values()), levels)
 
 
 if __name__ == "__main__":

@@ -53,3 +53,18 @@ fresh triggers is noisy or unknown, as in seed 3084000052, which now passes.
 
 The picks of such a burst also inherit the quake's growth. In seed 48405 they reached an associator in a backlog, and passed as a second quake, so the tracker again absorbs a wave that a known P wave overtook before its
 confirmation. Ending only the review of those sites' shaking did not repair it. The rate of this variant was not measured.
+
+## A bus that spans kilometers
+
+In 87911, the first confirmed waves have 8 to 26 picks of one bus and at most one of the quake, and none has inherited its growth. They pass by up to 2.6 in log odds, in several of the many views that a changing
+partition gives the associators. So the seed is a rare bus, and the quake only makes that matter twice. Seed 85332, which once seemed to lose its proposals, [is the same fault](s-picks-hide-a-weak-quake.md#a-regression-in-a-fragment).
+
+The class is a bus of 30 nodes among 400, 0.5 to 2.2 s ahead of the P wave, in the network and its fragments. Each row uses the same 1,312 cases and the model alone.
+
+| Weights | First alert on under three true picks | Within 4 of that in log odds | Late, of 1,306 | Mean latency |
+|---|--:|--:|--:|--:|
+| Earlier | 5 | 17 | 2 | 0.464 s |
+| [Fitted to hard bursts](../hard-bursts.md), with no regard for latency | 4 | 9 | 6 | 0.517 s |
+| **Fitted to hard bursts at equal latency (kept)** | 3 | 14 | 3 | 0.469 s |
+
+With a fit that lowered hard bursts by 4, the seed's false alerts came 0.2 s later, and remained. **It is still open.** The model would need evidence that a bus cannot give, such as its polarization in real records.

@@ -48,8 +48,15 @@ def test_false_alert_from_thunder_is_cancelled():
     assert None not in cancellation.run_case("thunder", 1000, "citywide", True, 1)
 
 
-@mark_open_fault("in a small network, a few picks of noise can fit a wave by the deadline")
-@pytest.mark.parametrize(("case_set", "seed"), [("general", 23539), ("coda-noise", 1_000_067)])
+FEW_PICKS_FIT_A_WAVE = mark_open_fault(
+    "in a small network, a few picks of noise can fit a wave by the deadline"
+)
+
+
+@pytest.mark.parametrize(
+    ("case_set", "seed"),
+    [("general", 23539), pytest.param("coda-noise", 1_000_067, marks=FEW_PICKS_FIT_A_WAVE)],
+)
 def test_noise_in_a_small_network_is_no_quake(case_set, seed):
     assert all(item.latency_s is None for item in run_seed(DEFAULT_SETTINGS, case_set, seed) if item.is_noise)
 

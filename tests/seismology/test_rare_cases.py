@@ -5,6 +5,7 @@ import math
 import numpy as np
 import pytest
 
+from benchmarks.detection.burst_samples import Network, Sample
 from benchmarks.detection.cases import run_case
 from benchmarks.detection.coincidences import iterate_samples
 from benchmarks.detection.common import build_city, find_decision_time, list_districts, list_picks
@@ -48,6 +49,18 @@ def test_noise_that_covers_much_of_a_small_network_causes_no_alert(
     name, node_count, layout, has_updates, seed
 ):
     assert run_case(name, node_count, layout, has_updates, seed).extra_event_count == 0
+
+
+def test_bus_that_shakes_a_fragment_like_a_p_wave_is_not_confirmed():
+    """A search found these waveforms for the earlier weights. The case was not fitted."""
+    seed, group_index = 1_900_025, 1986
+    node_seeds = [66, 385, 774, 297, 596, 35, 145, 523, 300, 189, 30, 258, 902, 513, 537]
+    node_seeds += [868, 932, 209, 462, 6, 463, 874, 554, 337, 599, 756, 944, 232, 941, 645]
+    network = Network(build_city(400, "citywide", seed), is_live=np.arange(400) % 3 == 0)
+    stratum = network.list_strata(np.random.default_rng(seed))["bursts: 1"]
+    nodes = stratum.list_nodes(group_index)
+    picks = stratum.generate_picks(Sample(group_index, dict(zip(nodes, node_seeds, strict=True)), 123))
+    assert -math.inf < network.measure_margin(picks, nodes) < 0
 
 
 @pytest.mark.parametrize("seed", [50_030, 50_034, 50_059])
