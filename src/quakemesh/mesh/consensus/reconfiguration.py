@@ -40,6 +40,7 @@ class EndorsementTable:
         self._endorsements: dict[int, tuple[float, Endorsement]] = {}
         self._outages_s: dict[int, float] = {}
         self._dropout_s_max = 0.0
+        self._jointly_failed: set[int] = set()
 
     def record_outages(self) -> None:
         """Call this every second. An outage of several members is a power cut or partition, not a dropout."""
@@ -50,6 +51,7 @@ class EndorsementTable:
         if len(absent) == 1 and outages_s.get(absent[0]) == 0:
             self._dropout_s_max = max(self._dropout_s_max, self._outages_s[absent[0]])
         self._outages_s = outages_s
+        self._jointly_failed.intersection_update(member for member in outages_s if outages_s[member])
 
     def build_endorsement(self) -> Endorsement | None:
         """Return this member's vote to fill a vacancy, or to replace a failed or unreachable member."""
@@ -113,9 +115,11 @@ class EndorsementTable:
         failed = [member for member, outage_s in outages_s.items() if outage_s >= REPLACEMENT_OUTAGE_S]
         if not failed:
             return None
+        if len(failed) > 1:
+            self._jointly_failed.update(failed)
         member, timeout_s = failed[0], min(_DROPOUT_RATIO * self._dropout_s_max, _REPLACEMENT_OUTAGE_S_MAX)
         may_return = member < len(roster) and not roster.is_revoked(member) and outages_s[member] < timeout_s
-        return None if may_return and has_witnesses and len(failed) == 1 else member
+        return None if may_return and has_witnesses and member not in self._jointly_failed else member
 
     def _rank_witnesses(self, members: list[int]) -> list[int]:
         """Return the witnesses that can join `members`, best first.
