@@ -7,7 +7,8 @@ from dataclasses import dataclass, field, replace
 
 from quakemesh.mesh.liveness.connectivity import LinkMode
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.local_health import ATTEMPT_COUNT, TIMEOUT_S_MIN
+from quakemesh.mesh.liveness.local_health import ATTEMPT_COUNT, ATTEMPT_INTERVAL_S
+from quakemesh.mesh.liveness.policy import FailoverPolicy
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.mesh.transport.links import PEER_COUNT_MAX, Links
@@ -20,7 +21,6 @@ from quakemesh.protocol.roster import Address
 _SCAN_TOLERANCE_S = 0.008
 _ATTEMPT_COUNT_MAX = 12
 _TRANSMISSION_COUNT_MAX = 32
-_ATTEMPT_INTERVAL_S = TIMEOUT_S_MIN / ATTEMPT_COUNT
 _PING = Ping()
 
 
@@ -70,12 +70,13 @@ class Channel:
         self._clock = scheduler.clock
         self._scheduler = scheduler
         self._detector = detector
+        self.policy = FailoverPolicy(member, detector)
         self._pending: dict[int, dict[Hashable, _Transmission]] = {}
         self._paths: OrderedDict[int, _Path] = OrderedDict()
         self._scan_timer = scheduler.create_timer(self._scan_pending)
         # Two transmissions then remain for the other paths to a peer.
         links.get_path_timeout_s = lambda peer: (
-            detector.get_timeout_s(peer) / ATTEMPT_COUNT + _ATTEMPT_INTERVAL_S / 2
+            detector.get_timeout_s(peer) / ATTEMPT_COUNT + ATTEMPT_INTERVAL_S / 2
         )
         self._stamped: tuple[Announcement, float, Announcement] | None = None
         self.loopback: deque[Message] = deque()
@@ -230,7 +231,7 @@ class Channel:
         )
         self._pending[peer][key] = transmission
         self._detector.record_request(peer, departure_time)
-        self._scan_timer.start(TIMEOUT_S_MIN / ATTEMPT_COUNT)
+        self._scan_timer.start(ATTEMPT_INTERVAL_S)
         if self._needs_probe_first(peer, message, attempt):
             transmission.is_withheld = True
             transmission = _Transmission(Ping, _PING, transmission.sent_time, departure_time)
@@ -363,14 +364,8 @@ class Channel:
         )
 
     def _pipeline_attempts(self, peer: int, path: _Path) -> None:
-        """On a slow link, a timeout then takes two round trips instead of four, with as many attempts."""
         detector, miss_time = self._detector, self._clock.monotonic
-        path.is_pipelined = detector.health.base_round_trip_s > _ATTEMPT_INTERVAL_S and not (
-            detector.health.is_congested
-            or detector.connectivity.is_isolated
-            or detector.is_suspected(peer)
-            or self._is_one_of_many(peer)
-        )
+        path.is_pipelined = self.policy.should_pipeline_attempts(peer)
 
         def send_probe() -> None:
             # A busy uplink omits them, except where a wrong suspicion would replace the committee.
@@ -380,7 +375,7 @@ class Channel:
                 self._send_datagram(peer, path, _Transmission(Ping, _PING, now, now), path.relay)
 
         for index in range(1, ATTEMPT_COUNT - 1) if path.is_pipelined else ():
-            self._scheduler.create_timer(send_probe).start(index * _ATTEMPT_INTERVAL_S)
+            self._scheduler.create_timer(send_probe).start(index * ATTEMPT_INTERVAL_S)
 
     def _discard_pending(self, peer: int) -> None:
         """A peer that has just returned may have asked for a certificate that has not been sent even once."""
@@ -390,24 +385,10 @@ class Channel:
                 if isinstance(transmission.successor, Announcement):
                     self.send_reliably(peer, transmission.key, transmission.successor)
 
-    def _is_one_of_many(self, peer: int) -> bool:
-        """Return whether a wrong suspicion of `peer` would cost less than the retransmissions to all such."""
-        return self._member.is_cell_dense and peer not in self._member.chain.current.members
-
     def _retransmit(self, peer: int, missed: _Transmission) -> None:
-        """Where an answer is unlikely, the later attempts only wait."""
         detector, now = self._detector, self._clock.monotonic
-        if detector.connectivity.is_isolated:
-            is_useful = not detector.is_overdue(peer) and detector.get_silence_s(peer) < math.inf
-        elif detector.connectivity.is_newly_partitioned and self._is_one_of_many(peer):
-            is_useful = (
-                not detector.is_overdue(peer) or detector.get_silence_s(peer) < detector.health.timeout_s
-            )
-        elif detector.health.is_congested and not (missed.is_deferred or self._member.is_network_small):
-            # A queue is then more likely than a loss, so only every second miss causes a retransmission.
-            is_useful = False
-        else:
-            is_useful = not detector.is_suspected(peer) or (missed.attempt == 1 and missed.key is not Ping)
+        is_first_copy = missed.attempt == 1 and missed.key is not Ping
+        is_useful = self.policy.should_retransmit(peer, missed.is_deferred, is_first_copy)
         # No probe is sent to a peer that is awaited, so only this answer can clear a returning suspect.
         has_returned = detector.get_silence_s(peer) < now - missed.sent_time
         if not (is_useful or (has_returned and isinstance(missed.message, Announcement))):

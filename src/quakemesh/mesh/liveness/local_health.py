@@ -14,6 +14,7 @@ TIMEOUT_S_MIN = 0.24
 TIMEOUT_S_MAX = 10.0
 ATTEMPT_COUNT = 4
 """Transmissions of one message within a timeout."""
+ATTEMPT_INTERVAL_S = TIMEOUT_S_MIN / ATTEMPT_COUNT
 
 ROUND_TRIP_S_MAX = 0.4
 """One peer, or a prediction, extends a timeout only up to this round trip."""

@@ -12,7 +12,7 @@ from cachetools import LRUCache
 
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.connectivity import LinkMode
-from quakemesh.mesh.liveness.failure_detector import FailureDetector, PeerStatus
+from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.local_health import TIMEOUT_S_MIN
 from quakemesh.mesh.liveness.relay_selector import RelaySelector
 from quakemesh.mesh.local_member import LocalMember
@@ -53,6 +53,7 @@ class ProbeScheduler:
         self._clock = scheduler.clock
         self._channel = channel
         self._detector = detector
+        self.policy = channel.policy
         self._phase = phase
         self._rng = rng
         self._budget = TokenBucket(PROBE_RATE_PER_S, PROBE_BURST)
@@ -140,22 +141,9 @@ class ProbeScheduler:
             committee = self._member.chain.current.members if is_associator else ()
             for witness in (*self._witnesses, *filter(self._detector.is_answering, committee)):
                 self._probe_peer(witness)
-        if self._needs_indirect_probe(peer, miss_count):
+        has_relay = self._channel.has_relay(peer)
+        if self.policy.should_probe_indirectly(peer, miss_count, has_relay, self._phase.current):
             self._probe_indirectly(peer, [self._member.roster.topology.committee_ranking], _RELAY_COUNT)
-
-    def _needs_indirect_probe(self, peer: int, miss_count: int) -> bool:
-        """Links need not be transitive. Committee members that could not reach each other would issue
-        nothing, while receivers that reach them all would refuse an emergency epoch.
-        """
-        if peer not in self._member.chain.current.members or not self._member.has_upper_role:
-            return False
-        status = self._detector.get_status(peer)
-        if self._detector.health.is_congested:
-            return status is PeerStatus.OVERDUE and miss_count == PeerStatus.OVERDUE
-        if status is PeerStatus.OVERDUE:
-            return True
-        is_first_choice = miss_count == 1 and not self._channel.has_relay(peer)
-        return is_first_choice and (status is PeerStatus.SUSPECT or self._phase.current is not Phase.QUIET)
 
     def _probe_indirectly(
         self, peer: int, rankings: Sequence[Sequence[int]], relay_count: int, reserved_count: int = 0
@@ -173,10 +161,7 @@ class ProbeScheduler:
         if not self._member.is_network_small:
             # The others answer only through one of these, and would each cost a copy for every relay.
             members = members[self._member.roster.is_reachable]
-        health = self._detector.health
-        # The search of the node's own cell comes first.
-        has_searched = self._detector.connectivity.get_uncertainty_s() >= 1.5 * health.answer_delay_s
-        is_urgent = self._phase.current is Phase.DETECTING and health.is_prompt and has_searched
+        is_urgent = self.policy.should_discover_at_once(self._phase.current)
         count = _DISCOVERY_BURST if is_urgent else _DISCOVERY_RATE_PER_S if self._phase.has_fresh_pick else 1
         # The misses of a burst show how scattered a fragment is.
         is_burst = is_urgent and self._discovery_budget.tokens > _DISCOVERY_RATE_PER_S

@@ -41,6 +41,7 @@ class Candidates:
         self._clock = clock
         self._detector = detector
         self._probes = probes
+        self._policy = probes.policy
         self._replica_count = COMMITTEE_SIZE if role is Role.COMMITTEE else REPLICA_COUNT
         self._is_outside = role is not Role.COMMITTEE and member.node_index not in ranking
 
@@ -117,7 +118,7 @@ class Candidates:
         )
         self._probes.request_results(better, RESULT_AGE_S_MAX)
         start_time = self._get_cutoff_time(2 * RESULT_AGE_S_MAX)
-        remaining = list(filterfalse(self._is_presumed_failed, better))
+        remaining = list(filterfalse(self._policy.is_presumed_failed, better))
         if len(remaining) < self._replica_count:
             return True
         answered_count = sum(self._detector.has_answered_since(peer, start_time) for peer in remaining)
@@ -172,7 +173,7 @@ class Candidates:
         for candidate in islice(self.ranking, self._get_search_depth()):
             if self._detector.is_reachable(candidate, start_time):
                 missing_count -= 1
-            elif self._is_presumed_failed(candidate):
+            elif self._policy.is_presumed_failed(candidate):
                 failed_count += 1
             else:
                 unknown.append(candidate)
@@ -190,7 +191,7 @@ class Candidates:
                 responders.append(candidate)
                 if len(responders) == self._replica_count:
                     break
-            elif self._detector.is_awaited(candidate) and not self._is_presumed_failed(candidate):
+            elif self._detector.is_awaited(candidate) and not self._policy.is_presumed_failed(candidate):
                 return responders, False
         return responders, True
 
@@ -200,14 +201,6 @@ class Candidates:
         if self._is_outside and Role.COMMITTEE not in self._member.active_roles:
             return _OUTSIDE_SEARCH_DEPTH
         return len(self.ranking)
-
-    def _is_presumed_failed(self, peer: int) -> bool:
-        """One miss is enough to pass over a candidate. Under congestion, the many lower-tier nodes wait."""
-        if peer not in self._detector.late_peers:
-            return peer in self._detector.suspects
-        if not self._detector.health.is_congested:
-            return True
-        return self._detector.is_overdue(peer) and self._member.has_upper_role
 
     def _list_better_candidates(self, peer: int, count_max: int) -> list[int]:
         return list(takewhile(peer.__ne__, islice(self._iterate_unsuspected(), count_max)))

@@ -25,7 +25,6 @@ from quakemesh.protocol.topology import Ranking
 _SEARCH_MARGIN = 1.5
 _FIRST_STAGE_RATIO_MAX = 16
 _SMALL_NETWORK_STAGE_RATIO = 3
-_SENDER_COUNT_MAX = 60
 _COMMITTEE_TARGET_COUNT = 10
 # An aggregator is monitored by a whole cell.
 _MONITOR_INTERVALS_S = {Role.AGGREGATOR: 0.15, Role.ASSOCIATOR: 0.1, Role.COMMITTEE: 0.1}
@@ -203,19 +202,12 @@ class Route(Candidates):
 
     def _speculate(self) -> None:
         """In a new partition, start a wide search before the replicas are overdue."""
-        connectivity = self._detector.connectivity
-        is_needed = connectivity.is_newly_partitioned
-        if self.role is Role.AGGREGATOR and self._is_outside:
-            # A cell's standbys report by themselves, and searching dozens of cells would stall an associator.
-            is_needed = connectivity.is_scattered and self._detector.health.sender_count <= _SENDER_COUNT_MAX
-        if (
-            is_needed
-            and self._phase.current is not Phase.QUIET
-            and not (
-                self.is_searching or self._detector.health.is_congested or self._are_most_replicas_sending()
-            )
+        is_other_cell = self.role is Role.AGGREGATOR and self._is_outside
+        if self._policy.should_search_early(is_other_cell, self._phase.current) and not (
+            self.is_searching or self._are_most_replicas_sending()
         ):
-            share = max(connectivity.reachable_share / _SEARCH_MARGIN, 1 / _FIRST_STAGE_RATIO_MAX)
+            reachable_share = self._detector.connectivity.reachable_share
+            share = max(reachable_share / _SEARCH_MARGIN, 1 / _FIRST_STAGE_RATIO_MAX)
             self._search_time, self.is_settled = self._clock.monotonic, False
             self._advance_search(self._get_cutoff_time(RESULT_AGE_S_MAX), round(self._replica_count / share))
 
