@@ -14,6 +14,7 @@ from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock import Clock, Instant
 from quakemesh.mesh.clock_monitor import ClockMonitor
 from quakemesh.mesh.consensus.problems import describe_committee_problem
+from quakemesh.mesh.context import NodeContext
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.gossip import Gossip
 from quakemesh.mesh.effects import EffectQueue, Effects
@@ -86,9 +87,10 @@ class MeshNode:
 
         create_route = partial(Route, member, scheduler, channel, detector, probes, quorum, phase, events)
         self._routes = routes = Routes(member, create_route)
-        self._roles = RoleTable(
+        context = NodeContext(
             member, scheduler, channel, detector, probes, quorum, phase, events, effects, rng, routes
         )
+        self._roles = RoleTable(context)
         self._reporter = Reporter(member, clock, detector.health, phase, events, routes)
         self._widening = WideningMonitor(
             scheduler.create_timer,
@@ -114,17 +116,7 @@ class MeshNode:
             member, scheduler, channel, detector, events, rng, self._handle_clock_corrected
         )
         self._gossip = Gossip(
-            member,
-            scheduler,
-            channel,
-            detector,
-            probes,
-            quorum,
-            phase,
-            events,
-            effects,
-            rng,
-            routes,
+            context,
             self._clock_monitor,
             self._handle_events_changed,
             self._handle_epoch_changed,

@@ -4,16 +4,10 @@ import math
 from collections.abc import Callable, Iterable
 from itertools import filterfalse
 
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.announcements import announce_entry
-from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.table_entry import TableEntry
-from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.candidates import RESULT_AGE_S_MAX
-from quakemesh.mesh.roles.routing import Routes
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Role
 from quakemesh.protocol.topology import REPLICA_COUNT
 
@@ -22,30 +16,14 @@ DIGEST_INTERVAL_S = 2.0
 _DIGEST_COUNT_MAX = 4
 
 
-class AbsentMembers:
-    def __init__(
-        self,
-        member: LocalMember,
-        scheduler: Scheduler,
-        channel: Channel,
-        detector: FailureDetector,
-        probes: ProbeScheduler,
-        events: EventTable,
-        routes: Routes,
-        list_live_entries: Callable[[], list[TableEntry]],
-    ) -> None:
-        self._member = member
-        self._clock = scheduler.clock
-        self._channel = channel
-        self._detector = detector
-        self._probes = probes
-        self._events = events
-        self._routes = routes
+class AbsentMembers(NodePart):
+    def __init__(self, context: NodeContext, list_live_entries: Callable[[], list[TableEntry]]) -> None:
+        super().__init__(context)
         self._list_live_entries = list_live_entries
         # In the order in which they get the next digest.
         self._absent_members: list[int] = []
         self._sent_times: dict[int, float] = {}
-        self._repetition_timer = scheduler.create_timer(self._repeat_live_entries)
+        self._repetition_timer = self._scheduler.create_timer(self._repeat_live_entries)
 
     def expect_answers(self, members: Iterable[int]) -> None:
         """Record that `members` have been asked to acknowledge a live version."""

@@ -6,39 +6,21 @@ On a small side of a partition, a member whose dropout ends would need many rand
 import math
 from collections import deque
 
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.absent_members import DIGEST_INTERVAL_S
-from quakemesh.mesh.dissemination.event_table import EventTable
-from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.roles.routing import Routes
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Role
 from quakemesh.protocol.topology import REPLICA_COUNT
 
 
-class AbsentReceivers:
-    def __init__(
-        self,
-        member: LocalMember,
-        scheduler: Scheduler,
-        channel: Channel,
-        detector: FailureDetector,
-        events: EventTable,
-        routes: Routes,
-    ) -> None:
-        self._member = member
-        self._clock = scheduler.clock
-        self._channel = channel
-        self._detector = detector
-        self._events = events
-        self._routes = routes
+class AbsentReceivers(NodePart):
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context)
         self._sent_times: dict[Role, float] = {}
         self._absent_cells: set[int] = set()
         self._absent_gateways: list[int] = []
         self._waiting_members: deque[int] = deque()
-        self._review_timer = scheduler.create_timer(self._review_receivers)
-        self._sweep_timer = scheduler.create_timer(self._send_waiting_digests)
+        self._review_timer = self._scheduler.create_timer(self._review_receivers)
+        self._sweep_timer = self._scheduler.create_timer(self._send_waiting_digests)
 
     def expect_answers(self, role: Role) -> None:
         """Record that a live version has been relayed in `role`, which is a committee's or a district's."""

@@ -12,18 +12,12 @@ from itertools import compress
 import numpy as np
 from cachetools import FIFOCache
 
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.absent_members import AbsentMembers
 from quakemesh.mesh.dissemination.announcements import announce_entry
-from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.shared_delivery import SharedDelivery
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.dissemination.urgency import EVENT_COUNT_MAX, UrgencyFilter
-from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.roles.routing import Routes
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.messages import EPOCH_CHANGE_COUNT_MAX, EpochUpdate, Heartbeat, Role
 from quakemesh.protocol.topology import REPLICA_COUNT
@@ -46,40 +40,22 @@ class _Event:
     """Those for which `entry` is a refinement that has not been sent."""
 
 
-class CellRelay:
-    def __init__(
-        self,
-        member: LocalMember,
-        scheduler: Scheduler,
-        channel: Channel,
-        detector: FailureDetector,
-        probes: ProbeScheduler,
-        events: EventTable,
-        routes: Routes,
-    ) -> None:
-        self._member = member
-        self._clock = scheduler.clock
-        self._channel = channel
-        self._detector = detector
-        self._table = events
-        self._routes = routes
-        self._events: FIFOCache[str, _Event] = FIFOCache(EVENT_COUNT_MAX)
-        self._urgency = UrgencyFilter(member, scheduler.clock)
+class CellRelay(NodePart):
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context)
+        self._relayed_events: FIFOCache[str, _Event] = FIFOCache(EVENT_COUNT_MAX)
+        self._urgency = UrgencyFilter(self._member, self._clock)
         self._thresholds: dict[int, float] = {}
-        self.absent_members = AbsentMembers(
-            member, scheduler, channel, detector, probes, events, routes, self._list_live_entries
-        )
-        self.shared_delivery = SharedDelivery(
-            member, scheduler, channel, detector.health, routes, self.absent_members
-        )
+        self.absent_members = AbsentMembers(context, self._list_live_entries)
+        self.shared_delivery = SharedDelivery(context, self.absent_members)
         self._relayed_digest = 0
         # A member with one of these digests lacks only refinements that are still to be sent.
         self._held_digests: deque[int] = deque(maxlen=_HELD_DIGEST_COUNT_MAX)
-        self._refinement_timer = scheduler.create_timer(self._send_refinements)
+        self._refinement_timer = self._scheduler.create_timer(self._send_refinements)
 
     def relay_entry(self, entry: TableEntry) -> None:
         alert, now = entry.alert, self._clock.monotonic
-        event = self._events.setdefault(alert.event_id, _Event(entry, now))
+        event = self._relayed_events.setdefault(alert.event_id, _Event(entry, now))
         is_update = event.entry is not entry and _is_update(event.entry, entry)
         urgent_members = self._select_urgent_members(entry)
         event.entry = entry
@@ -90,7 +66,7 @@ class CellRelay:
             self._held_digests.append(self._relayed_digest)
         else:
             self._held_digests.clear()
-        self._relayed_digest = self._table.digest
+        self._relayed_digest = self._events.digest
         event.outdated_members = other_members if is_update else set()
         is_last_widening = self._has_just_alarmed_network(event)
         if not is_update:
@@ -119,11 +95,15 @@ class CellRelay:
             known = self._thresholds | {sender: heartbeat.alarm_intensity}
             self._thresholds = {peer: known[peer] for peer in known.keys() & self._member.cell_members}
         is_same_epoch = heartbeat.epoch_number == self._member.chain.current.number
-        is_table_relayed = self._table.digest == self._relayed_digest
+        is_table_relayed = self._events.digest == self._relayed_digest
         return is_same_epoch and is_table_relayed and heartbeat.event_digest in self._held_digests
 
     def _list_live_entries(self) -> list[TableEntry]:
-        return [event.entry for event in self._events.values() if event.entry.can_start_warning(self._clock)]
+        return [
+            event.entry
+            for event in self._relayed_events.values()
+            if event.entry.can_start_warning(self._clock)
+        ]
 
     def _has_just_alarmed_network(self, event: _Event) -> bool:
         if event.has_alarmed_network:
@@ -157,7 +137,7 @@ class CellRelay:
             self._refinement_timer.start(_HOLD_S_MIN if is_congested else uplink.total_queue_s)
             return
         self._held_digests.clear()
-        for event in self._events.values():
+        for event in self._relayed_events.values():
             if event.outdated_members:
                 share = self._routes.list_cell_share(rotation=get_revision(event.entry.alert.version))
                 members = [peer for peer in share if peer in event.outdated_members]

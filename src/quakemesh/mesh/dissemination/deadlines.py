@@ -10,14 +10,10 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from quakemesh.mesh.clock_monitor import ClockMonitor
-from quakemesh.mesh.dissemination.event_table import EventTable
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.dissemination.table_entry import TableEntry
-from quakemesh.mesh.liveness.local_health import LocalHealth
-from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.time_estimator import compute_lifetime_s
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.messages import AGE_MS_MAX, Announcement
 from quakemesh.seismology.types import PICK_AGE_S_MAX
@@ -28,29 +24,21 @@ _QUERY_INTERVAL_S = 0.5
 _QUERY_COUNT = 3
 
 
-class Deadlines:
+class Deadlines(NodePart):
     def __init__(
         self,
-        member: LocalMember,
-        scheduler: Scheduler,
-        health: LocalHealth,
-        events: EventTable,
-        routes: Routes,
+        context: NodeContext,
         repair: Repair,
         clock_monitor: ClockMonitor,
         on_events_changed: Callable[[], None],
     ) -> None:
-        self._member = member
-        self._clock = scheduler.clock
-        self._health = health
-        self._events = events
-        self._routes = routes
+        super().__init__(context)
         self._repair = repair
         self._clock_monitor = clock_monitor
         self._on_events_changed = on_events_changed
-        self._step_timer = scheduler.create_timer(self._mark_reused_times)
+        self._step_timer = self._scheduler.create_timer(self._mark_reused_times)
         self._remaining_query_count = 0
-        self._query_timer = scheduler.create_timer(self._query_ages)
+        self._query_timer = self._scheduler.create_timer(self._query_ages)
 
     def stamp_announcement(self, announcement: Announcement) -> Announcement:
         """Set the age at each transmission, so that no queue or retransmission of this member hides any."""

@@ -3,15 +3,11 @@
 from collections.abc import Callable
 
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
-from quakemesh.mesh.dissemination.event_table import EventTable
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.relay import Relay
 from quakemesh.mesh.dissemination.table_entry import TableEntry
-from quakemesh.mesh.effects import Delivery, EffectQueue
-from quakemesh.mesh.liveness.channel import Channel
+from quakemesh.mesh.effects import Delivery
 from quakemesh.mesh.liveness.local_health import TIMEOUT_S_MIN
-from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.phase import PhaseTracker
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.messages import Announcement, Role
 from quakemesh.protocol.shadow_mode import is_released
@@ -22,30 +18,16 @@ from quakemesh.warning.tables import AppliedTable, WarningTable
 _SIGNER_DELIVERY_DELAY_S_MAX = 0.12
 
 
-class Deliverer:
-    def __init__(
-        self,
-        member: LocalMember,
-        scheduler: Scheduler,
-        channel: Channel,
-        phase: PhaseTracker,
-        events: EventTable,
-        effects: EffectQueue,
-        relay: Relay,
-        on_events_changed: Callable[[], None],
-    ) -> None:
-        self._member = member
-        self._clock = scheduler.clock
-        self._phase = phase
-        self._events = events
-        self._effects = effects
+class Deliverer(NodePart):
+    def __init__(self, context: NodeContext, relay: Relay, on_events_changed: Callable[[], None]) -> None:
+        super().__init__(context)
         self._relay = relay
         self._on_events_changed = on_events_changed
         self._warnings, self._delivered = WarningTable(), AppliedTable()
-        self._delivery_timer = scheduler.create_timer(self._emit_pending_deliveries)
-        self._catch_up_timer = scheduler.create_timer(self._finish_catch_up)
+        self._delivery_timer = self._scheduler.create_timer(self._emit_pending_deliveries)
+        self._catch_up_timer = self._scheduler.create_timer(self._finish_catch_up)
         self.on_trusted: Callable[[TableEntry], None] = lambda entry: None
-        channel.on_announced = self._handle_acknowledgement
+        self._channel.on_announced = self._handle_acknowledgement
 
     def has_delivered(self, event_id: str) -> bool:
         return event_id in self._delivered.get_state([event_id]).reports

@@ -6,14 +6,10 @@ uplink is idle, so that proposals, shaking reports and urgent versions never wai
 
 from itertools import compress
 
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.announcements import build_announcement
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.dissemination.urgency import UrgencyFilter
-from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.mesh.liveness.local_health import LocalHealth
-from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.roles.routing import Routes
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Role
 from quakemesh.protocol.topology import REPLICA_COUNT
 
@@ -21,19 +17,13 @@ _WAITING_COUNT_MAX = 512
 _SENDER_SILENCE_S_MAX = 3.0
 
 
-class DistrictRelay:
-    def __init__(
-        self, member: LocalMember, scheduler: Scheduler, channel: Channel, health: LocalHealth, routes: Routes
-    ) -> None:
-        self._member = member
-        self._clock = scheduler.clock
-        self._channel = channel
-        self._health = health
-        self._routes = routes
-        self._urgency = UrgencyFilter(member, scheduler.clock)
+class DistrictRelay(NodePart):
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context)
+        self._urgency = UrgencyFilter(self._member, self._clock)
         # By event ID, emergency flag and cell. A later version takes the turn of the one that it replaces.
         self._waiting_entries: dict[tuple[str, bool, int], TableEntry] = {}
-        self._refinement_timer = scheduler.create_timer(self._send_refinements)
+        self._refinement_timer = self._scheduler.create_timer(self._send_refinements)
 
     def relay_entry(self, entry: TableEntry, district: int) -> None:
         topology, event_id = self._member.roster.topology, entry.alert.event_id

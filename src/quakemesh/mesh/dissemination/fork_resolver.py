@@ -3,16 +3,11 @@
 No property of a branch can decide, because three keys of any past epoch can sign a longer or an earlier one.
 """
 
-import random
 from collections import Counter
 from collections.abc import Callable
 
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.repair import Repair
-from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
-from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.epoch_chain import EpochId, compute_epoch_id
 
@@ -22,31 +17,18 @@ _POLL_INTERVAL_S = 3.0
 _POLL_TIMEOUT_COUNT = 2
 
 
-class ForkResolver:
+class ForkResolver(NodePart):
     """`follow_branch` is called with a peer and its epoch, if that rival branch has won a poll."""
 
     def __init__(
-        self,
-        member: LocalMember,
-        scheduler: Scheduler,
-        detector: FailureDetector,
-        probes: ProbeScheduler,
-        quorum: QuorumMonitor,
-        repair: Repair,
-        rng: random.Random,
-        follow_branch: Callable[[int, Epoch], None],
+        self, context: NodeContext, repair: Repair, follow_branch: Callable[[int, Epoch], None]
     ) -> None:
-        self._member = member
-        self._detector = detector
-        self._health = detector.health
-        self._probes = probes
-        self._quorum = quorum
+        super().__init__(context)
         self._repair = repair
-        self._rng = rng
         self._follow_branch = follow_branch
         self._polled_epochs: dict[int, Epoch | None] = {}
-        self._poll_timer = scheduler.create_timer(self._start_poll)
-        self._decision_timer = scheduler.create_timer(self._finish_poll)
+        self._poll_timer = self._scheduler.create_timer(self._start_poll)
+        self._decision_timer = self._scheduler.create_timer(self._finish_poll)
 
     def handle_peer_epoch(self, peer: int, epoch_id: EpochId) -> None:
         chain = self._member.chain

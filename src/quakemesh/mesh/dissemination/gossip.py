@@ -2,33 +2,24 @@
 
 import contextlib
 import math
-import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock_monitor import ClockMonitor
 from quakemesh.mesh.consensus.tally import Tally
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.announcements import announce_entry
 from quakemesh.mesh.dissemination.archive_reader import ArchiveReader
 from quakemesh.mesh.dissemination.archive_server import POLL_INTERVAL_S, ArchiveServer
 from quakemesh.mesh.dissemination.deadlines import Deadlines
 from quakemesh.mesh.dissemination.deliverer import Deliverer
 from quakemesh.mesh.dissemination.emergency_trust import EmergencyTrust
-from quakemesh.mesh.dissemination.event_table import EventTable, is_superseded
+from quakemesh.mesh.dissemination.event_table import is_superseded
 from quakemesh.mesh.dissemination.fork_resolver import ForkResolver
 from quakemesh.mesh.dissemination.link_receiver import LinkReceiver
 from quakemesh.mesh.dissemination.relay import Relay
 from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.dissemination.table_entry import TableEntry
-from quakemesh.mesh.effects import EffectQueue
-from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
-from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.phase import PhaseTracker
-from quakemesh.mesh.roles.routing import Routes
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.alerts import Alert, Certificate, Epoch, EpochChange, has_regular_majority
 from quakemesh.protocol.certificates import UnknownEpochError, has_authority, verify_certificate
 from quakemesh.protocol.epoch_chain import UnknownPredecessorError
@@ -54,64 +45,45 @@ _RESTORE_DELAY_S = 4.0
 _RESTORE_INTERVAL_S = 0.02
 
 
-class Gossip:
+class Gossip(NodePart):
     def __init__(
         self,
-        member: LocalMember,
-        scheduler: Scheduler,
-        channel: Channel,
-        detector: FailureDetector,
-        probes: ProbeScheduler,
-        quorum: QuorumMonitor,
-        phase: PhaseTracker,
-        events: EventTable,
-        effects: EffectQueue,
-        rng: random.Random,
-        routes: Routes,
+        context: NodeContext,
         clock_monitor: ClockMonitor,
         on_events_changed: Callable[[], None],
         on_epoch_changed: Callable[[], None],
     ) -> None:
-        self._member = member
-        self._clock = scheduler.clock
-        self._scheduler = scheduler
-        self._channel = channel
-        self._events = events
-        self._effects = effects
-        self._relay = Relay(member, scheduler, channel, detector, probes, events, routes)
-        self._deliverer = Deliverer(
-            member, scheduler, channel, phase, events, effects, self._relay, on_events_changed
-        )
-        self._repair = Repair(member, scheduler.clock, channel, detector, events)
-        self._deadlines = Deadlines(
-            member, scheduler, detector.health, events, routes, self._repair, clock_monitor, on_events_changed
-        )
-        channel.stamp_announcement = self._deadlines.stamp_announcement
+        super().__init__(context)
+        self._relay = Relay(context)
+        self._deliverer = Deliverer(context, self._relay, on_events_changed)
+        self._repair = Repair(context)
+        self._deadlines = Deadlines(context, self._repair, clock_monitor, on_events_changed)
+        self._channel.stamp_announcement = self._deadlines.stamp_announcement
         self._emergency_trust = EmergencyTrust(
-            member,
-            scheduler,
-            channel,
-            detector,
-            probes,
-            quorum,
-            events,
+            self._member,
+            self._scheduler,
+            self._channel,
+            self._detector,
+            self._probes,
+            self._quorum,
+            self._events,
             self._deliverer,
             self._repair,
-            routes,
+            self._routes,
             on_events_changed,
         )
-        self._archive_server = ArchiveServer(member, scheduler, channel, events)
-        self._archive_reader = ArchiveReader(member, scheduler, channel, detector.health, events)
+        self._archive_server = ArchiveServer(self._member, self._scheduler, self._channel, self._events)
+        self._archive_reader = ArchiveReader(
+            self._member, self._scheduler, self._channel, self._health, self._events
+        )
         self._links = LinkReceiver(
-            member, self._clock, events, self._deliverer, self._repair, self._archive_reader
+            self._member, self._clock, self._events, self._deliverer, self._repair, self._archive_reader
         )
-        self._archive_timer = scheduler.create_timer(self._synchronize_archive)
-        events.archive.on_added = self._handle_record_archived
-        self._fork_resolver = ForkResolver(
-            member, scheduler, detector, probes, quorum, self._repair, rng, self._follow_branch
-        )
-        channel.on_peer_epoch = self._fork_resolver.handle_peer_epoch
-        self._gateway_tally = Tally(member, scheduler.clock, channel, detector, events)
+        self._archive_timer = self._scheduler.create_timer(self._synchronize_archive)
+        self._events.archive.on_added = self._handle_record_archived
+        self._fork_resolver = ForkResolver(context, self._repair, self._follow_branch)
+        self._channel.on_peer_epoch = self._fork_resolver.handle_peer_epoch
+        self._gateway_tally = Tally(self._member, self._clock, self._channel, self._detector, self._events)
         self._start_time = -math.inf
         self._on_events_changed = on_events_changed
         self._on_epoch_changed = on_epoch_changed

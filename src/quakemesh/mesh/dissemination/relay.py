@@ -8,42 +8,23 @@ The three replicas of a role form three separate paths, because a home uplink ne
 
 from collections.abc import Iterable
 
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.absent_receivers import AbsentReceivers
 from quakemesh.mesh.dissemination.announcements import announce_entry, build_announcement
 from quakemesh.mesh.dissemination.cell_relay import CellRelay
 from quakemesh.mesh.dissemination.district_relay import DistrictRelay
-from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.table_entry import TableEntry
-from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.roles.routing import Routes
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Role
 
 _CELL_BURST_S = 0.24  # 30 certificates at 1 Mbit/s
 
 
-class Relay:
-    def __init__(
-        self,
-        member: LocalMember,
-        scheduler: Scheduler,
-        channel: Channel,
-        detector: FailureDetector,
-        probes: ProbeScheduler,
-        events: EventTable,
-        routes: Routes,
-    ) -> None:
-        self._member = member
-        self._clock = scheduler.clock
-        self._channel = channel
-        self._detector = detector
-        self._routes = routes
-        self._absent_receivers = AbsentReceivers(member, scheduler, channel, detector, events, routes)
-        self._district_relay = DistrictRelay(member, scheduler, channel, detector.health, routes)
-        self.cell_relay = CellRelay(member, scheduler, channel, detector, probes, events, routes)
+class Relay(NodePart):
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context)
+        self._absent_receivers = AbsentReceivers(context)
+        self._district_relay = DistrictRelay(context)
+        self.cell_relay = CellRelay(context)
 
     def relay_entry(self, entry: TableEntry) -> None:
         """Relay `entry` once in each role in which that was requested."""

@@ -11,12 +11,9 @@ from collections.abc import Container
 
 from cachetools import LRUCache
 
-from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.announcements import announce_entry
-from quakemesh.mesh.dissemination.event_table import EventTable, is_superseded
-from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.local_member import LocalMember
+from quakemesh.mesh.dissemination.event_table import is_superseded
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.messages import EPOCH_CHANGE_COUNT_MAX, EpochUpdate, Heartbeat, Inventory, Role
 from quakemesh.protocol.topology import REPLICA_COUNT
@@ -28,28 +25,17 @@ _OLD_CERTIFICATE_COUNT_MAX = 3
 _CACHE_SIZE = 64
 
 
-class Repair:
-    def __init__(
-        self,
-        member: LocalMember,
-        clock: Clock,
-        channel: Channel,
-        detector: FailureDetector,
-        events: EventTable,
-    ) -> None:
-        self._member = member
-        self._clock = clock
-        self._channel = channel
-        self._detector = detector
-        self._events = events
+class Repair(NodePart):
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context)
         self._request_times: LRUCache[tuple[int, int], float] = LRUCache(_CACHE_SIZE)
         self._search_times: LRUCache[tuple[int, Epoch], float] = LRUCache(_CACHE_SIZE)
         self._response_times: LRUCache[int, float] = LRUCache(_CACHE_SIZE)
         self._upstream_digests: deque[int] = deque(maxlen=REPLICA_COUNT)
         self.is_synchronized = False
         """Whether this process has, at some time, held the same versions as a replica above it."""
-        channel.get_event_digest, channel.on_peer_digest = (
-            lambda: events.digest,
+        self._channel.get_event_digest, self._channel.on_peer_digest = (
+            lambda: self._events.digest,
             self._upstream_digests.append,
         )
 

@@ -10,15 +10,11 @@ from dataclasses import dataclass, field
 
 from cachetools import FIFOCache
 
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.absent_members import AbsentMembers
 from quakemesh.mesh.dissemination.announcements import announce_entry
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.dissemination.urgency import EVENT_COUNT_MAX
-from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.mesh.liveness.local_health import LocalHealth
-from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.roles.routing import Routes
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.messages import DeliveryReport, Role
 from quakemesh.protocol.topology import REPLICA_COUNT
@@ -41,27 +37,15 @@ class _Delivery:
     unreported: dict[int, int] = field(default_factory=dict)
 
 
-class SharedDelivery:
-    def __init__(
-        self,
-        member: LocalMember,
-        scheduler: Scheduler,
-        channel: Channel,
-        health: LocalHealth,
-        routes: Routes,
-        absent_members: AbsentMembers,
-    ) -> None:
-        self._member = member
-        self._clock = scheduler.clock
-        self._channel = channel
-        self._health = health
-        self._routes = routes
+class SharedDelivery(NodePart):
+    def __init__(self, context: NodeContext, absent_members: AbsentMembers) -> None:
+        super().__init__(context)
         self._absent_members = absent_members
         self._deliveries: FIFOCache[str, _Delivery] = FIFOCache(EVENT_COUNT_MAX)
         # A report can arrive before the version does.
         self._reported_versions: FIFOCache[str, dict[int, int]] = FIFOCache(EVENT_COUNT_MAX)
-        self._report_timer = scheduler.create_timer(self._send_reports)
-        self._takeover_timer = scheduler.create_timer(self._serve_unreported_members)
+        self._report_timer = self._scheduler.create_timer(self._send_reports)
+        self._takeover_timer = self._scheduler.create_timer(self._serve_unreported_members)
 
     def send_entry(self, entry: TableEntry, members: Collection[int]) -> None:
         """No report suppresses the first two copies, so one aggregator cannot silence a member."""

@@ -1,25 +1,15 @@
 """The roles in which peers have recently addressed one node."""
 
-import random
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import TypeVar, cast
 
 from quakemesh.mesh.consensus.member import CommitteeMember
-from quakemesh.mesh.dissemination.event_table import EventTable
-from quakemesh.mesh.effects import EffectQueue
-from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
-from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.phase import PhaseTracker
+from quakemesh.mesh.context import NodeContext
 from quakemesh.mesh.roles.activation import RoleActivation
 from quakemesh.mesh.roles.aggregator import Aggregator
 from quakemesh.mesh.roles.associator import Associator
 from quakemesh.mesh.roles.role import RoleMachine
-from quakemesh.mesh.roles.routing import Routes
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import CommitteeMessage, Heartbeat, PickReport, Poll, Role, Summary
 
 RoleT = TypeVar("RoleT", bound=RoleMachine)
@@ -27,41 +17,22 @@ RoleMessage = PickReport | Summary | Poll | Heartbeat | CommitteeMessage
 
 
 class RoleTable:
-    def __init__(
-        self,
-        member: LocalMember,
-        scheduler: Scheduler,
-        channel: Channel,
-        detector: FailureDetector,
-        probes: ProbeScheduler,
-        quorum: QuorumMonitor,
-        phase: PhaseTracker,
-        events: EventTable,
-        effects: EffectQueue,
-        rng: random.Random,
-        routes: Routes,
-    ) -> None:
+    def __init__(self, context: NodeContext) -> None:
+        member, scheduler, routes, rng = context.member, context.scheduler, context.routes, context.rng
+        shared = context.detector, context.probes, context.quorum, context.phase, context.events
         self._member = member
         self._create_activation: Callable[[Role], RoleActivation] = lambda role: RoleActivation(
-            routes.get_own_route(role), member, scheduler, detector.health, quorum, phase
+            routes.get_own_route(role),
+            member,
+            scheduler,
+            context.detector.health,
+            context.quorum,
+            context.phase,
         )
         self._factories: dict[Role, Callable[[RoleActivation], RoleMachine]] = {
-            Role.AGGREGATOR: partial(Aggregator, member, detector, probes, quorum, phase, events, routes),
-            Role.ASSOCIATOR: partial(
-                Associator, member, scheduler, detector, probes, quorum, phase, events, effects, rng, routes
-            ),
-            Role.COMMITTEE: partial(
-                CommitteeMember,
-                member,
-                channel,
-                detector,
-                probes,
-                quorum,
-                phase,
-                events,
-                rng,
-                routes,
-            ),
+            Role.AGGREGATOR: partial(Aggregator, member, *shared, routes),
+            Role.ASSOCIATOR: partial(Associator, member, scheduler, *shared, context.effects, rng, routes),
+            Role.COMMITTEE: partial(CommitteeMember, member, context.channel, *shared, rng, routes),
         }
         self._machines: dict[Role, RoleMachine] = {}
 
