@@ -1,5 +1,7 @@
 """The resident's page in Chromium, at the size of a phone."""
 
+# ruff: noqa: F811
+
 import asyncio
 import itertools
 import json
@@ -34,17 +36,21 @@ from support.gateway.push_devices import (
     create_push_setup,
     read_subscriptions,
 )
+from support.gateway.resident_page import (
+    ALARM_OUTPUTS,
+    DELIVER_PUSH,
+    HOME,
+    LIST_NOTIFICATIONS,
+    LIST_OVERFLOWS,
+    RECORD_OUTPUTS,
+    USE_SUBSCRIPTION,
+    page,  # noqa: F401
+    set_up_page,
+    take_outputs,
+)
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, wait_until
 
-HOME = {"latitude": 38.31234, "longitude": -122.21234}
-
-RECORD_OUTPUTS = """
-window.outputs = [];
-const { start } = OscillatorNode.prototype;
-OscillatorNode.prototype.start = function () { outputs.push("sound"); start.call(this); };
-navigator.vibrate = (pattern) => pattern && outputs.push("vibration");
-"""
 SUSPEND_SOUND = (
     "window.AudioContext = class extends AudioContext { constructor() { super(); this.suspend(); } };"
 )
@@ -57,19 +63,9 @@ RETURN_ON_DEAD_LINK = f"""async () => {{
   document.dispatchEvent(new Event("visibilitychange"));
   return [document.getElementById("status").dataset.state, lockTypes];
 }}"""
-ALARM_OUTPUTS = ["vibration", "sound"]
-USE_SUBSCRIPTION = """({ endpoint, p256dh, auth }) => {
-  PushManager.prototype.subscribe = PushManager.prototype.getSubscription = async () =>
-    ({ endpoint, toJSON: () => ({ endpoint, keys: { p256dh, auth } }), unsubscribe() {} });
-}"""
 CHANGE_SUBSCRIPTION = """
 new Promise((waitUntil) => dispatchEvent(Object.assign(new Event("pushsubscriptionchange"), { waitUntil })))
 """
-DELIVER_PUSH = """async (data) => {
-  const event = new PushEvent("push", { data });
-  await new Promise((waitUntil) => dispatchEvent(Object.assign(event, { waitUntil })));
-  return (await registration.getNotifications()).map(({ tag, body, silent }) => [tag, body, Boolean(silent)]);
-}"""
 DELAY_REQUESTS = """async () => {
   const response = await fetch("settings.json");
   self.fetch = async (_, { signal }) => {
@@ -91,9 +87,6 @@ const { start, stop } = OscillatorNode.prototype;
 OscillatorNode.prototype.start = function () { sirenCount += 1; start.call(this); };
 OscillatorNode.prototype.stop = function (time = 0) { sirenCount -= !time; stop.call(this, time); };
 """
-LIST_OVERFLOWS = """[...document.querySelectorAll("html, header, section, dialog, h1, h2, p, button")]
-  .filter((item) => item.scrollWidth > item.clientWidth + 1 && item.clientWidth > 1)
-  .map((item) => item.id || item.textContent)"""
 CAN_FETCH = "(url) => fetch(url).then(() => true, () => false)"
 HOLD_REGISTRATIONS = """() => {
   const send = fetch;
@@ -131,33 +124,6 @@ CLICK_NOTIFICATION = """() => new Promise((resolve) => {
   const fields = { notification: { close() {} }, waitUntil() {} };
   dispatchEvent(Object.assign(new Event("notificationclick"), fields));
 })"""
-# The icon must be empty, because a browser downloads it before it shows the notification.
-LIST_NOTIFICATIONS = """
-navigator.locks.request("push-warnings", () => registration.getNotifications())
-  .then((notifications) => notifications.map(({ title, silent, icon }) => [title + icon, Boolean(silent)]))
-"""
-
-
-@pytest.fixture
-async def page():
-    if shutil.which("chromium") is None:
-        pytest.skip("chromium is not installed")
-    options = {"viewport": {"width": 360, "height": 720}, "geolocation": HOME, "locale": "en-US"}
-    async with open_page(**options, permissions=["geolocation", "notifications"]) as page:
-        await page.add_init_script(RECORD_OUTPUTS)
-        yield page
-
-
-async def take_outputs(page):
-    return await page.evaluate("outputs.splice(0)")
-
-
-async def set_up_page(page, url):
-    await page.goto(url)
-    await page.get_by_role("button", name="Use my location").click()
-    await page.get_by_role("button", name="Test the sound").click()
-    await expect(page.get_by_role("heading", name="Ready to warn you")).to_be_visible()
-    assert await take_outputs(page) == ALARM_OUTPUTS
 
 
 async def test_notice_becomes_one_alarm_and_then_a_cancellation(page, network, gateway):

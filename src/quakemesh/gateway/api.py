@@ -1,11 +1,13 @@
 """The names and values of the gateway's HTTP interface that the server and the client share."""
 
+import math
 from typing import Literal, NamedTuple, Self
 
 import msgspec
 
 from quakemesh.errors import InputError
 from quakemesh.protocol.picks import SafeInteger
+from quakemesh.seismology.geometry import KM_PER_DEGREE
 
 ALERTS_PATH = "/v1/alerts"
 KEYS_PATH = "/v1/keys"
@@ -73,6 +75,11 @@ class Area(NamedTuple):
     def center(self) -> tuple[float, float]:
         latitude, longitude = (round(index * AREA_SIZE_DEGREES, 2) for index in self)
         return latitude, longitude
+
+
+def compute_area_radius_km(latitude: float) -> float:
+    """Return the distance from an area's center to its corners."""
+    return AREA_SIZE_DEGREES / 2 * KM_PER_DEGREE * math.hypot(1.0, math.cos(math.radians(latitude)))
 
 
 def compute_version_key(event_id: str, version: int) -> str:

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 from yarl import URL
 
-from quakemesh.gateway.texts import validate_language
+from quakemesh.gateway.texts import load_locales, validate_language
 from quakemesh.member.endpoint import MeshConfig
 from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY, Intensity
 
@@ -147,6 +147,26 @@ class NtfyConfig(OutputConfig, frozen=True):
         return url.with_path(url.path.rstrip("/"), keep_query=True)
 
 
+class NtfyAreasConfig(Table, frozen=True):
+    """One topic for each covered area and each of `languages`, on the server at `url`."""
+
+    url: Annotated[str, msgspec.Meta(pattern=r"\Ahttps?://[\w.-]+(:[1-6]?\d{1,4})?/?\Z")]
+    token: str | None = None
+    topic_prefix: Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]{1,32}\Z")] = "quake"
+    languages: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)] = tuple(load_locales())
+    alarm_intensity: Intensity = DEFAULT_ALARM_INTENSITY
+
+    def __post_init__(self) -> None:
+        for language in self.languages:
+            validate_language(language)
+
+    def build_topic(
+        self, suffix: str, language: str = "en", center: tuple[float, float] = (0, 0)
+    ) -> NtfyConfig:
+        url = f"{self.url.rstrip('/')}/{self.topic_prefix}-{suffix}"
+        return NtfyConfig(url, *center, self.alarm_intensity, language, self.token)
+
+
 class MqttConfig(OutputConfig, frozen=True):
     """`port` defaults to 1883, or 8883 with `tls`."""
 
@@ -209,6 +229,7 @@ class GatewayConfig(Table, frozen=True):
     silent_test: SilentTestConfig = SilentTestConfig()
     webhook: tuple[WebhookConfig, ...] = ()
     ntfy: tuple[NtfyConfig, ...] = ()
+    ntfy_areas: NtfyAreasConfig | None = None
     mqtt: tuple[MqttConfig, ...] = ()
     push: PushConfig | None = None
 

@@ -133,6 +133,10 @@ class FeedState:
         offset_s = self.status.clock_offset_s + self.status.boot_time - _get_boot_time()
         return self._get_wall_time() + (offset_s if abs(offset_s) > CLOCK_TOLERANCE_S else 0.0)
 
+    def has_live_alert(self) -> bool:
+        now = get_uptime_s()
+        return any(version.is_live(now) for warning in self.warnings for version in warning.versions)
+
     def apply_update(self, update: Update) -> None:
         match update:
             case KeysUpdate():

@@ -18,6 +18,7 @@ from quakemesh.gateway.texts import PAGE_DIRECTORY, load_locales
 _TIME_HEADER = "Network-Time"
 """Any page's service worker judges a late push by it. A gateway that cannot warn may have a wrong clock."""
 
+_PUBLIC_NTFY_FIELDS = ("url", "topic_prefix", "languages")
 _CONTENT_TYPES = {
     ".css": "text/css",
     ".html": "text/html",
@@ -39,6 +40,8 @@ def add_page_routes(application: web.Application, config: GatewayConfig, state: 
         "files": sorted(files),
         "has_maps": bool(list_map_sources(config)),
         "locales": load_locales(),
+        "ntfy": (ntfy := config.ntfy_areas) and {name: getattr(ntfy, name) for name in _PUBLIC_NTFY_FIELDS},
+        "push_alarm_intensity": config.push and config.push.alarm_intensity,
         "push_key": VapidSigner(config.push).public_key if config.push else None,
         "receipt_delay_s": RECEIPT_DELAY_S if list_map_sources(config) else None,
     }

@@ -13,7 +13,6 @@ from quakemesh.gateway.shaking_maps import list_map_sources
 from quakemesh.http.client import send_request
 from quakemesh.member.receipt_intake import ReceiptIntake
 from quakemesh.protocol.delivery_receipts import RECEIPTS_PATH, ReceiptResponse, ResidentReceipt
-from quakemesh.uptime import get_uptime_s
 
 RECEIPT_DELAY_S = 35.0
 """A device sends its receipt after one to three times this delay, when the alert has expired."""
@@ -22,12 +21,8 @@ _BATCH_SIZE_MAX = 100
 
 
 def add_receipt_routes(application: web.Application, config: GatewayConfig, state: FeedState) -> None:
-    def has_live_alert() -> bool:
-        now = get_uptime_s()
-        return any(version.is_live(now) for warning in state.warnings for version in warning.versions)
-
     def require_idle() -> None:
-        if has_live_alert():
+        if state.has_live_alert():
             raise web.HTTPServiceUnavailable(text="an alert is live; send the receipt later")
 
     async def get_time(_request: web.Request) -> web.Response:
@@ -44,7 +39,7 @@ def add_receipt_routes(application: web.Application, config: GatewayConfig, stat
 
     async def forward_receipts(receipts: list[ResidentReceipt]) -> frozenset[str] | None:
         for base_url in base_urls:
-            if has_live_alert():
+            if state.has_live_alert():
                 break
             post = partial(send_request, base_url.rstrip("/") + RECEIPTS_PATH, msgspec.json.encode(receipts))
             with contextlib.suppress(OSError, msgspec.DecodeError):

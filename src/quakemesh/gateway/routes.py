@@ -12,6 +12,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, gen
 
 from quakemesh.errors import VerificationError
 from quakemesh.gateway import api
+from quakemesh.gateway.alarm_tests import AlarmTestGate, add_ntfy_test_route
 from quakemesh.gateway.cap import add_cap_routes
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.feed import FeedState, KeysUpdate, SubmitOrder
@@ -64,8 +65,11 @@ def build_application(
     add_shaking_routes(application, config, state.warnings)
     add_receipt_routes(application, config, state)
     add_page_routes(application, config, state)
+    test_gate = AlarmTestGate(state)
     if config.push is not None:
-        add_push_routes(application, config.push, RefusalMonitor(config.push, state, submit_order))
+        add_push_routes(application, config.push, RefusalMonitor(config.push, state, submit_order), test_gate)
+    if config.ntfy_areas is not None:
+        add_ntfy_test_route(application, config.ntfy_areas, test_gate)
     return application
 
 

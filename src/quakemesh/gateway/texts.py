@@ -33,6 +33,11 @@ def validate_language(language: str) -> None:
         raise ValueError(f"language: expected one of {', '.join(load_locales())}")
 
 
+def describe_test_alarm(language: str) -> Wording:
+    texts = load_locales()[language]
+    return Wording(texts["test_title"], "", texts["test_detail"])
+
+
 def describe_alert(alert: Alert, language: str, position: tuple[float, float] | None = None) -> Wording:
     """Describe the shaking at `position`, or at the epicenter if there is none."""
     texts, solution = load_locales()[language], alert.solution

@@ -20,8 +20,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from quakemesh.gateway.config import GatewayConfig, PushConfig
+from quakemesh.gateway.config import GatewayConfig, NtfyAreasConfig, PushConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, LoadUpdate, SubmitOrder, Update
+from quakemesh.gateway.outputs.ntfy_areas import AreaPublisher
 from quakemesh.gateway.outputs.status import OutputStatus
 from quakemesh.gateway.push.assignment import RangeRoles
 from quakemesh.gateway.push.sender import PushSender, build_loading_status
@@ -54,7 +55,13 @@ class PushJob:
     roles: RangeRoles = field(hash=False)
 
 
-Job = StreamJob | PushJob
+@dataclass(frozen=True)
+class NtfyAreasJob:
+    config: NtfyAreasConfig
+    record_file: Path | None
+
+
+Job = StreamJob | PushJob | NtfyAreasJob
 
 
 class WorkerPool:
@@ -162,16 +169,18 @@ async def _serve_parent() -> None:
         _logger.info("the parent process has exited")
 
 
-async def _send_heartbeats(worker: Worker | PushSender) -> None:
+async def _send_heartbeats(worker: Worker | PushSender | AreaPublisher) -> None:
     while True:
         _write_to_parent(worker.stream_count if isinstance(worker, Worker) else 0)
         await asyncio.sleep(STATUS_INTERVAL_S)
 
 
-def _create_worker(job: Job) -> Worker | PushSender:
+def _create_worker(job: Job) -> Worker | PushSender | AreaPublisher:
     if isinstance(job, StreamJob):
         return Worker(job.config, socket.socket(fileno=job.socket_descriptor), _write_to_parent)
     os.nice(_PUSH_NICENESS)  # Push takes seconds of CPU, and must not slow the streams on the same core.
+    if isinstance(job, NtfyAreasJob):
+        return AreaPublisher(job.config, job.record_file, _write_to_parent)
     return PushSender(job.config, job.shard_index, job.shard_file, _write_to_parent, job.roles)
 
 

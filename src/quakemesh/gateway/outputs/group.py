@@ -21,7 +21,7 @@ from quakemesh.gateway.outputs.status import OutputStatus
 from quakemesh.gateway.outputs.webhook import WebhookOutput
 from quakemesh.gateway.push.assignment import assign_ranges, plan_senders
 from quakemesh.gateway.push.sender import build_loading_status
-from quakemesh.gateway.worker_pool import PushJob, WorkerPool
+from quakemesh.gateway.worker_pool import Job, NtfyAreasJob, PushJob, WorkerPool
 from quakemesh.member.warning_store import LOAD_TIMEOUT_S, StoredWarnings, WarningStore
 
 _SPARE_THREAD_COUNT = 8
@@ -60,12 +60,15 @@ class OutputGroup:
             PushJob(push, index, self._build_path(f"push-{index}.sqlite"), roles)
             for index, push in plan_senders(config).items()
         ]
-        self._push_pools = [WorkerPool(self._push_jobs, self._handle_report)] if self._push_jobs else []
+        jobs: list[Job] = list(self._push_jobs)
+        if config.ntfy_areas is not None:
+            jobs.append(NtfyAreasJob(config.ntfy_areas, self._build_path("ntfy-areas")))
+        self._pools = [WorkerPool(jobs, self._handle_report)] if jobs else []
 
     def publish_update(self, update: Update) -> None:
         if isinstance(update, OutputStatus):
             self._monitor.record_status(update)
-        consumers: list[Output | WorkerPool] = [*self._push_pools, *self._outputs]
+        consumers: list[Output | WorkerPool] = [*self._pools, *self._outputs]
         for consumer in consumers:
             # As callbacks, so that an exception stops no other output.
             asyncio.get_running_loop().call_soon(consumer.publish_update, update)
@@ -80,7 +83,7 @@ class OutputGroup:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._monitor.run())
             tasks.create_task(self._corrections.run())
-            for run in [pool.run for pool in self._push_pools] + [
+            for run in [pool.run for pool in self._pools] + [
                 item.run for item in self._ntfy_servers.values()
             ]:
                 tasks.create_task(run())

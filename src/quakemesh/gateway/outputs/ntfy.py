@@ -24,19 +24,27 @@ from quakemesh.warning.policy import Action, Position
 from quakemesh.warning.tables import WARNING_COUNT_MAX
 
 REPLACEMENT_DELAY_S = 180
+ALARM_PRIORITY = 5
 
 _SERVER_DELAY_S_MIN = 11  # The server refuses a time that is less than 10 s ahead, in whole seconds.
 _MAINTENANCE_INTERVAL_S = 0.5
 _MAINTENANCE_RETRY_DELAY_S = 5.0
-_ALARM_PRIORITY, _DEFAULT_PRIORITY, _SILENT_PRIORITY = 5, 3, 2
+_DEFAULT_PRIORITY, _SILENT_PRIORITY = 3, 2
 _DEADLINE_TEMPLATE = '{{if ge (now | unixEpoch | atoi) %d}}{{fail "expired"}}{{end}}{{.}}'
 
 
 class NtfyOutput(Output):
     action_kinds = frozenset(("sound", "cancel", "explain"))
 
-    def __init__(self, context: OutputContext, label: str, config: NtfyConfig, server: NtfyServer) -> None:
-        position = Position(config.latitude, config.longitude, config.alarm_intensity)
+    def __init__(
+        self,
+        context: OutputContext,
+        label: str,
+        config: NtfyConfig,
+        server: NtfyServer,
+        radius_km: float = 0.0,
+    ) -> None:
+        position = Position(config.latitude, config.longitude, config.alarm_intensity, radius_km)
         super().__init__(context, label, f"{config.language} {config.url}", config, position)
         self._config = config
         self._server = server
@@ -63,8 +71,12 @@ class NtfyOutput(Output):
             if notice is not None and not self._server.has_spare_request(alarm_count=2):
                 return self._postpone_message(message)  # Alarms may need the remaining requests.
             await self._wait_for_turn(message, action)
-        if not self._is_due(message):
-            return
+        async with self._server.message_semaphore:
+            if self._is_due(message):
+                await self._publish_message(message)
+
+    async def _publish_message(self, message: Message) -> None:
+        action, notice = message.action, message.notice
         try:
             if notice is not None:
                 await self._publish_notice(message, notice.wordings[self._config.language])
@@ -110,7 +122,7 @@ class NtfyOutput(Output):
     def _is_alarm(self, event: TopicEvent) -> bool:
         """Somebody else's urgent message must not be replaced."""
         titles = (self._texts["alarm_title"], self._texts["drill_title"])
-        return event.priority == _ALARM_PRIORITY and event.title in titles
+        return event.priority == ALARM_PRIORITY and event.title in titles
 
     def _describe_action(self, action: Action) -> Wording:
         config = self._config
@@ -119,7 +131,7 @@ class NtfyOutput(Output):
     async def _publish_alarm(self, message: Message, action: Action) -> None:
         if not self._log.list_missing_ids(action):
             return
-        arguments = (action.warning_id, self._describe_action(action), _ALARM_PRIORITY)
+        arguments = (action.warning_id, self._describe_action(action), ALARM_PRIORITY)
         if self._server.has_spare_request():  # A wrong refusal costs a second request.
             deadline = self._server.get_time() + message.compute_lifetime_s(self._state.get_time())
             # A busy server aborts a template after 100 ms, and the clock may be that of a proxy.

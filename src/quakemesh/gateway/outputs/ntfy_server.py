@@ -47,6 +47,8 @@ _REPLENISH_INTERVAL_S = 5.0
 # A poll counts toward `visitor-subscription-limit`, 30 by default, also from an exempt address, which two
 # gateways may share.
 _CONCURRENT_POLL_COUNT_MAX = 12
+_CONCURRENT_MESSAGE_COUNT_MAX = 16
+"""Further messages wait in order, so the most urgent topics do not share the server with all the others."""
 _RESERVED_ALARM_COUNT = 5
 _CHECK_RETRY_DELAY_S = 2.0
 _CACHE_DURATION_S_MAX = 300
@@ -101,7 +103,12 @@ def decode_claim(sequence_id: str) -> Claim | None:
 class NtfyServer:
     """Methods raise `REQUEST_ERRORS`. Each takes the configuration of the topic that it addresses."""
 
-    def __init__(self, label: str, report_status: ReportStatus) -> None:
+    def __init__(
+        self, label: str, report_status: ReportStatus, claim_topic: NtfyConfig | None = None
+    ) -> None:
+        """With `claim_topic`, all claims and checks use that topic, which no phone reads."""
+        self._claim_topic = claim_topic
+        self.message_semaphore = asyncio.Semaphore(_CONCURRENT_MESSAGE_COUNT_MAX)
         self.sender_id = create_sender_id()
         self.topics: list[NtfyConfig] = []
         self.is_exempt = self.is_checked = False
@@ -122,7 +129,9 @@ class NtfyServer:
     @property
     def shares_claims(self) -> bool:
         """Whether the claims for all topics are made on one, to save two requests for each of the others."""
-        return not self.is_exempt and len(self.topics) > _SEPARATE_CLAIM_TOPIC_COUNT_MAX
+        return self._claim_topic is not None or (
+            not self.is_exempt and len(self.topics) > _SEPARATE_CLAIM_TOPIC_COUNT_MAX
+        )
 
     def get_time(self) -> float:
         """Return the server's Unix time, or up to a second less."""
@@ -162,7 +171,9 @@ class NtfyServer:
             return await self._publish_claim(topic, claim)
         task = self._shared_claims.get(claim)
         if task is None or (task.done() and task.exception()):
-            first_topic = min(self.topics, key=lambda item: (item.notifies_operator, item.topic_url.name))
+            first_topic = self._claim_topic or min(
+                self.topics, key=lambda item: (item.notifies_operator, item.topic_url.name)
+            )
             task = self._shared_claims[claim] = asyncio.create_task(self._publish_claim(first_topic, claim))
         return await asyncio.shield(task)
 
@@ -196,7 +207,7 @@ class NtfyServer:
 
     async def _check_server(self) -> str | None:
         """Return its problem. Its settings are read again after any failure, which may be a restart."""
-        topic = self.topics[0]
+        topic = self._claim_topic or self.topics[0]
         marker = None if self.is_checked else await self._publish_marker(topic, "gateway")
         self.is_checked = True
         with contextlib.suppress(RefusedMessageError, msgspec.DecodeError):

@@ -1,6 +1,7 @@
 """The content of push messages, which the page's service worker shows."""
 
 import hashlib
+import math
 import secrets
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
@@ -11,7 +12,7 @@ from quakemesh.gateway.frames import build_phone_record
 from quakemesh.gateway.notices import Notice
 from quakemesh.gateway.push.recipients import Progress
 from quakemesh.gateway.push.vapid import VapidSigner
-from quakemesh.gateway.texts import Wording, describe_alert, load_locales
+from quakemesh.gateway.texts import Wording, describe_alert, describe_test_alarm, load_locales
 from quakemesh.seismology.ground_motion import predict_shaking
 from quakemesh.warning.policy import Action
 
@@ -53,7 +54,8 @@ class Notification:
 def build_alert_notification(
     action: Action, area: tuple[float, float], deadline: float, receipt_weight: int = 1
 ) -> Notification:
-    alert, fields = action.version.alert, {"sender_id": _SENDER_ID, "receipt_weight": receipt_weight}
+    alert = action.version.alert
+    fields = {"sender_id": _SENDER_ID, "receipt_weight": receipt_weight, "area": area}
     wordings = {language: describe_alert(alert, language, area) for language in load_locales()}
     return Notification(
         Rank.CANCELLATION if action.kind == "cancel" else Rank.DRILL if alert.drill else Rank.ALARM,
@@ -68,6 +70,12 @@ def build_quiet_notification(
     message_type: str, wordings: dict[str, Wording], deadline: float
 ) -> Notification:
     return Notification(Rank.NOTICE, 0.0, deadline, _encode_payloads({"type": message_type}, wordings))
+
+
+def build_test_notification() -> Notification:
+    """It has the urgency of an alarm."""
+    wordings = {language: describe_test_alarm(language) for language in load_locales()}
+    return Notification(Rank.ALARM, 0.0, math.inf, _encode_payloads({"type": "test"}, wordings))
 
 
 def build_explanation_notification(notice: Notice, deadline: float) -> Notification:

@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import logging
-import math
 import time
 from collections import Counter
 from collections.abc import Callable, Collection
@@ -12,7 +11,7 @@ from pathlib import Path
 import numpy as np
 from cachetools import LRUCache
 
-from quakemesh.gateway.api import AREA_SIZE_DEGREES, REPLAY_DURATION_S
+from quakemesh.gateway.api import REPLAY_DURATION_S, compute_area_radius_km
 from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, PartnersUpdate, Update
 from quakemesh.gateway.outputs.messages import Message
@@ -29,7 +28,6 @@ from quakemesh.gateway.push.shard import GroupKey, Groups, Shard
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.protocol.delivery_receipts import compute_receipt_weight
 from quakemesh.seismology.alarm_area import compute_area_intensity, merge_areas
-from quakemesh.seismology.geometry import KM_PER_DEGREE
 from quakemesh.uptime import get_uptime_s
 from quakemesh.warning.policy import Action, AppliedState, Position, plan_actions
 from quakemesh.warning.state import WarningState
@@ -42,11 +40,6 @@ _BUSY_DELAY_S = 0.5
 _ORIGIN_COUNT_MAX = 32
 
 _Position = tuple[float, float]
-
-
-def _compute_radius_km(latitude: float) -> float:
-    """Return the distance from an area's center to its corners."""
-    return AREA_SIZE_DEGREES / 2 * KM_PER_DEGREE * math.hypot(1.0, math.cos(math.radians(latitude)))
 
 
 def build_loading_status(shard_index: int) -> OutputStatus:
@@ -139,10 +132,10 @@ class PushSender:
         # The policy decides, but most areas are out of a small quake's reach.
         alarm_area = merge_areas(*(version.alert.get_alarm_area() for version in state.versions))
         intensities = compute_area_intensity(
-            alarm_area, positions[:, 0], positions[:, 1], _compute_radius_km(0.0)
+            alarm_area, positions[:, 0], positions[:, 1], compute_area_radius_km(0.0)
         )
         for area in itertools.compress(areas, intensities >= self._config.alarm_intensity):
-            position = Position(*area, self._config.alarm_intensity, _compute_radius_km(area[0]))
+            position = Position(*area, self._config.alarm_intensity, compute_area_radius_km(area[0]))
             table = self._shard.applied[f"{area[0]},{area[1]}"]
             actions = [item for item in table.plan_actions(state, position, now) if item.kind != "report"]
             if any(item.kind == "explain" for item in actions) and not any(

@@ -248,7 +248,7 @@ class Shard:
                 subscription = _decode_subscription(row)
                 known = self._recipients.get(subscription.id)
                 if known is None or known.subscription != subscription:
-                    self._compute_group_key(subscription)
+                    self._list_group_keys(subscription)
                     added.append(known := self._create_recipient(subscription, known))
                 indexes.append(known.index)
             except (msgspec.DecodeError, ValueError) as error:
@@ -275,27 +275,31 @@ class Shard:
         for recipient in recipients:
             self._slots += [None] * (recipient.index + 1 - len(self._slots))
             try:
-                key = self._compute_group_key(recipient.subscription)
+                keys = self._list_group_keys(recipient.subscription)
             except ValueError:
                 continue  # The configuration has changed since the file was written.
             if self._recipients.setdefault(recipient.subscription.id, recipient) is recipient:
-                self._slots[recipient.index] = added[key][recipient.index] = recipient
+                self._slots[recipient.index] = recipient
+                for key in keys:
+                    added[key][recipient.index] = recipient
         for key, group in added.items():
             self.groups[key].update(group)
         if added:
             self._on_added(added)
 
     def _remove_recipient(self, recipient: Recipient) -> None:
-        key = self._compute_group_key(recipient.subscription)
-        del self._recipients[recipient.subscription.id], self.groups[key][recipient.index]
-        if not self.groups[key]:
-            del self.groups[key]
+        del self._recipients[recipient.subscription.id]
+        for key in self._list_group_keys(recipient.subscription):
+            del self.groups[key][recipient.index]
+            if not self.groups[key]:
+                del self.groups[key]
         self._slots[recipient.index] = None
         self._changed_pages.add(recipient.index // PAGE_SIZE)
 
-    def _compute_group_key(self, subscription: PushSubscription) -> GroupKey:
+    def _list_group_keys(self, subscription: PushSubscription) -> list[GroupKey]:
         """Raises ValueError if the configuration does not allow `subscription`."""
         validate_language(subscription.language)
         origin = find_push_service(self._config, subscription.endpoint)
         first_urls = self._roles.get(find_shard_index(subscription.id, self._config.shard_count), frozenset())
-        return GroupKey(subscription.area, origin, get_tier(self._config, subscription), first_urls)
+        tier, areas = get_tier(self._config, subscription), {subscription.area, *subscription.further_areas}
+        return [GroupKey(area, origin, tier, first_urls) for area in areas]

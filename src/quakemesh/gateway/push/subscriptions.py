@@ -43,6 +43,8 @@ class PushSubscription(msgspec.Struct, frozen=True, gc=False, omit_defaults=True
     """Whether its network had exceeded its daily quota when it was registered. It is then served last."""
     priority_code: str = ""
     """One of `PushConfig.priority_codes`, when it was registered."""
+    further_areas: Annotated[tuple[tuple[float, float], ...], msgspec.Meta(max_length=2)] = ()
+    """Those of the resident's other places."""
 
     @property
     def id(self) -> str:

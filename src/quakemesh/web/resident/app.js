@@ -3,8 +3,11 @@ import { getLastStepTime, getLocalTime } from "./clock.js";
 import { parsePosition } from "./coordinates.js";
 import { GatewayChoice, rankGateways } from "./gateways.js";
 import { PageReceipts } from "./page-receipts.js";
-import { subscribeToPush, unsubscribeFromPush } from "./push.js";
+import { formatAppLink, formatAreaTopic, formatTestTopic, isAppleMobile, requestNtfyTest, requestTestAlarm } from "./phone.js";
+import { addPlace, buildPosition, listAreas } from "./places.js";
+import { subscribeToPush, TICKET_HEADER, unsubscribeFromPush } from "./push.js";
 import { selectAlarm, selectCards, selectDismissedAlarms, selectStatus } from "./selectors.js";
+import { isCovered } from "./shaking.js";
 import { audioContext, enableSound, startSiren, stopSiren } from "./siren.js";
 import { loadValue, saveValue } from "./storage.js";
 import { GatewayStream } from "./stream.js";
@@ -26,10 +29,15 @@ const state = {
   language: [loadValue("language"), ...navigator.languages.map((tag) => tag.split("-")[0]), "en"].find(
     (language) => language in settings.locales,
   ),
-  position: loadValue("position"),
+  places: loadPlaces(),
+  get position() {
+    return buildPosition(this.places);
+  },
   locationError: null,
   push: loadValue("push") ?? "off",
   isPushRequested: null,
+  /** By route, the key of the text about its last test alarm. */
+  tests: { push: null, ntfy: null },
   warnings: (loadValue("warnings") ?? []).map(restoreWarning),
   // An alarm that is restored by a reload stays silent until a tap or another alarm.
   isMuted: true,
@@ -41,7 +49,10 @@ const state = {
   wakeLock: null,
 };
 const handlers = {
-  alarmIntensity: settings.alarm_intensity,
+  // A gateway holds back the versions that cannot reach this threshold in the stream's area, which is the first place's.
+  get alarmIntensity() {
+    return listAreas(state.places).length > 1 ? null : settings.alarm_intensity;
+  },
   getPosition: () => state.position,
   listKnownAlerts: () => state.warnings.flatMap(({ alerts }) => alerts),
   onAlert: handleAlert,
@@ -63,6 +74,11 @@ async function fetchSettings() {
   }
 }
 
+/** Earlier releases stored one position. */
+function loadPlaces() {
+  return loadValue("places") ?? [loadValue("position")].filter(Boolean).map((position) => ({ name: "", ...position }));
+}
+
 function getContext() {
   return { now: getLocalTime(), stepTime: getLastStepTime(), position: state.position, settings };
 }
@@ -82,13 +98,42 @@ function renderPage() {
   const context = getContext();
   const alarm = renderAlarm(context);
   view.renderStatus(selectStatus(streams, state.position, audioContext.state === "running"));
-  view.renderLocation(state.position, state.locationError);
+  const statuses = state.places.map((place) => selectStatus(streams, place, true));
+  view.renderPlaces(state.places, statuses, state.locationError, savePlaces);
   view.renderPush(state.push, isPushEnabled());
-  for (const [id, warnings] of Object.entries(selectCards(state.warnings, context))) {
-    view.renderWarnings(id, warnings, context);
-  }
+  if (settings.ntfy) renderNtfy();
+  view.renderTests(state.tests);
+  const cards = selectCards(state.warnings, context);
+  for (const [id, warnings] of Object.entries(cards)) view.renderWarnings(id, warnings, context);
   clearTimeout(state.renderTimer);
   state.renderTimer = setTimeout(renderPage, alarm ? COUNTDOWN_INTERVAL_MS : IDLE_INTERVAL_MS);
+}
+
+/** The gateways publish to the areas that the network would cover if all its sensors worked. */
+function renderNtfy() {
+  const { ntfy, locales } = settings;
+  const coverages = streams.flatMap(({ heartbeat }) => heartbeat?.coverage ?? []);
+  const hasTopic = (place) =>
+    coverages.some((coverage) => isCovered({ ...coverage, rows: [...(coverage.rows ?? []), ...(coverage.lost_rows ?? [])] }, place));
+  const describeTopic = (label, topic) => ({ label, topic, link: topic && formatAppLink(ntfy.url, topic, label) });
+  const texts = locales[state.language];
+  const topics = (coverages.length > 0 ? state.places : []).map((place) =>
+    describeTopic(place.name || texts.location_heading, hasTopic(place) && formatAreaTopic(ntfy, state.language, place)),
+  );
+  view.renderNtfy(ntfy.url, topics, describeTopic(texts.ntfy_test_topic, formatTestTopic(ntfy)), state.places.length > 0);
+}
+
+async function runTest(route, requestAlarm) {
+  state.tests[route] = "test_pending";
+  renderPage();
+  state.tests[route] = await requestAlarm().catch(() => "test_failed");
+  renderPage();
+}
+
+/** It registers first, so that the test also covers the stored subscription. */
+async function requestPushTest() {
+  const { body, ticket } = await subscribeToPush(settings, state.position, state.language);
+  return requestTestAlarm("v1/push/test", body, { [TICKET_HEADER]: ticket });
 }
 
 function updateSiren(endTime, now) {
@@ -122,7 +167,10 @@ function handleAlert(alert, delivery) {
   if (isAlarm) saveValue("warnings", state.warnings);
   const warning = findWarning(state.warnings, [alert.event_id]);
   const weight = Math.max(...streams.map(({ heartbeat }) => heartbeat?.receipt_weight ?? 0));
-  receipts.recordAlert(warning, { isAlarm, canSound: audioContext.state === "running", position: state.position, weight });
+  // A receipt names an area, and the gateway must learn only that of the first place.
+  const [position = null] = state.places;
+  const isFirstPlaceAlarmed = isAlarm && (warning?.placeNames?.includes(position?.name) ?? true);
+  receipts.recordAlert(warning, { isAlarm: isFirstPlaceAlarmed, canSound: audioContext.state === "running", position, weight });
 }
 
 /** An explanation can precede its warning. */
@@ -175,7 +223,7 @@ async function setPush(isEnabled, retryDelayMs = PUSH_RETRY_DELAY_MS_MIN) {
     if (isEnabled && !state.position) {
       state.push = "needs_location";
     } else {
-      await (isEnabled ? subscribeToPush(settings.push_key, state.position, state.language) : unsubscribeFromPush());
+      await (isEnabled ? subscribeToPush(settings, state.position, state.language) : unsubscribeFromPush());
       // A slow request may have undone the resident's later choice.
       if (isEnabled !== state.isPushRequested) return setPush(state.isPushRequested);
       state.push = isEnabled ? "on" : "off";
@@ -200,22 +248,31 @@ function refreshPush(retryDelayMs) {
   if (settings.push_key && loadValue("push") === "on" && state.isPushRequested !== false) setPush(true, retryDelayMs);
 }
 
-function setPosition({ latitude, longitude }) {
-  state.position = { latitude, longitude };
+function setPosition(position) {
+  const nameField = view.getElement("place-name");
+  const { places, error } = addPlace(state.places, nameField.value, position);
+  if (error) return setLocationError(error);
+  nameField.value = "";
+  savePlaces(places);
+  // The status, which says whether the network covers the first place, is off a phone's screen by now.
+  if (places.length === 1) scrollTo(0, 0);
+}
+
+function savePlaces(places) {
+  state.places = places;
   receipts.restartWatch();
   state.locationError = null;
   if (state.push === "needs_location") state.push = "off";
-  saveValue("position", state.position);
-  // The status, which says whether the network covers this position, is off a phone's screen by now.
-  scrollTo(0, 0);
+  saveValue("places", places);
+  saveValue("position", null);
   connectStreams();
   refreshPush();
 }
 
 /** Another tab has saved a setting, and has also updated the push subscription. */
 function handleStorageChange({ key }) {
-  if (key === "position") {
-    state.position = loadValue(key);
+  if (key === "places") {
+    state.places = loadPlaces();
     receipts.restartWatch();
     connectStreams();
   } else if (key === "push") {
@@ -265,6 +322,8 @@ view.getElement("location-form").addEventListener("submit", (event) => {
 });
 view.getElement("test-sound").addEventListener("click", () => enableSound().then(() => startSiren(TEST_SOUND_S)));
 view.getElement("toggle-push").addEventListener("click", () => setPush(!isPushEnabled()));
+view.getElement("test-push").addEventListener("click", () => runTest("push", requestPushTest));
+view.getElement("test-ntfy").addEventListener("click", () => runTest("ntfy", () => requestNtfyTest(state.language)));
 view.getElement("dismiss").addEventListener("click", dismissAlarm);
 view.getElement("alarm").addEventListener("cancel", dismissAlarm);
 document.addEventListener("click", handleTap);
@@ -287,7 +346,11 @@ window.addEventListener("offline", disconnectStreams);
 for (const [language, texts] of Object.entries(settings.locales)) {
   view.getElement("language").add(new Option(texts.language_name, language));
 }
-view.getElement("push").hidden = !(settings.push_key && "PushManager" in window);
+const canPush = "PushManager" in window;
+view.getElement("push").hidden = !(settings.push_key && canPush);
+// On the Home Screen of iOS before 16.4, the steps are done and cannot help.
+view.getElement("home-screen").hidden = !(settings.push_key && !canPush && isSecureContext && isAppleMobile() && !navigator.standalone);
+view.getElement("ntfy").hidden = !settings.ntfy;
 setLanguage(state.language);
 connectStreams();
 setInterval(() => streams.forEach((stream) => stream.checkSilence()), IDLE_INTERVAL_MS);

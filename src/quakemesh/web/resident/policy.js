@@ -3,7 +3,7 @@
 //
 // A state has `eventIds`, and in `alerts` the newest compact record of each ID. A record's `deadline` is on the clock of
 // `now`, and null if it has expired. An applied alarm is null, or has `issuedTime`, `intensity` and `isCancelled`.
-// A position has `latitude`, `longitude` and `alarmIntensity`, and may have `radiusKm`.
+// A position has `latitude`, `longitude` and `alarmIntensity`, and may have `radiusKm`. With `places`, it is all of those.
 
 import { computeDistanceKm } from "./shaking.js";
 
@@ -19,6 +19,7 @@ export const INTENSITY_MIN = 1;
 
 /** Return the highest intensity within the radius of `position`. `alarmArea` is in base64. */
 export function computeAreaIntensity(alarmArea, position) {
+  if (position.places) return Math.max(...position.places.map((place) => computeAreaIntensity(alarmArea, place)));
   const bytes = Uint8Array.from(atob(alarmArea), (character) => character.charCodeAt(0));
   const view = new DataView(bytes.buffer);
   let intensity = INTENSITY_MIN;
@@ -45,7 +46,7 @@ export function findHighest(items, getRank) {
 
 export const hasCommonId = (firstIds, secondIds) => firstIds.some((eventId) => secondIds.includes(eventId));
 const listLinkedIds = (alert) => [alert.event_id, ...alert.linked_ids];
-const isLive = (alert, now) => alert.status === "active" && now <= (alert.deadline ?? -Infinity);
+export const isLive = (alert, now) => alert.status === "active" && now <= (alert.deadline ?? -Infinity);
 const isDuring = (alarm, alert) => Math.abs(alert.issued_time - alarm.issuedTime) < ALARM_DURATION_S;
 
 export function buildState(alert) {

@@ -1,11 +1,12 @@
 // Registers the browser's push subscription with the gateway.
 
+import { listAreas } from "./places.js";
 import { loadRecord } from "./records.js";
 import { roundToArea } from "./shaking.js";
 
 const CACHE_NAME = "push";
 const PREFERENCES_KEY = "push-preferences";
-const TICKET_HEADER = "Push-Ticket";
+export const TICKET_HEADER = "Push-Ticket";
 const REQUEST_TIMEOUT_MS = 20_000;
 const FAILURE_TAG = "renewal-failure";
 
@@ -18,21 +19,30 @@ async function sendSubscription(method, body, headers) {
 
 export const loadPreferences = () => loadRecord(PREFERENCES_KEY);
 
+/** Return the body and the ticket of the registration. */
 async function registerSubscription(registration, preferences) {
-  const { applicationServerKey, area, language, ticket = "", priorityCode } = preferences;
+  const { applicationServerKey, area, furtherAreas, language, ticket = "", priorityCode } = preferences;
   const subscription = await registration.pushManager.subscribe({ userVisibleOnly: true, applicationServerKey });
   const { endpoint, keys } = subscription.toJSON();
-  const body = { endpoint, ...keys, area, language, priority_code: priorityCode };
+  const body = { endpoint, ...keys, area, further_areas: furtherAreas, language, priority_code: priorityCode };
   const response = await sendSubscription("PUT", body, { [TICKET_HEADER]: ticket });
   const saved = JSON.stringify({ ...preferences, ticket: response.headers.get(TICKET_HEADER) });
   await (await caches.open(CACHE_NAME)).put(PREFERENCES_KEY, new Response(saved));
   for (const notification of await registration.getNotifications({ tag: FAILURE_TAG })) notification.close();
+  return { body, ticket: response.headers.get(TICKET_HEADER) };
 }
 
-export async function subscribeToPush(applicationServerKey, position, language) {
-  const preferences = { ...(await loadPreferences()), applicationServerKey, area: roundToArea(position), language };
+/** The service worker has no other record of the names of `position.places`. */
+export async function subscribeToPush(settings, position, language) {
+  const [area, ...furtherAreas] = listAreas(position.places ?? [position]);
+  const places = position.places?.map((place) => ({
+    name: place.name || settings.locales[language].location_heading,
+    area: roundToArea(place),
+    alarmIntensity: settings.push_alarm_intensity,
+  }));
+  const preferences = { ...(await loadPreferences()), applicationServerKey: settings.push_key, area, furtherAreas, places, language };
   preferences.priorityCode = new URLSearchParams(location.search).get("code") ?? preferences.priorityCode;
-  await registerSubscription(await navigator.serviceWorker.ready, preferences);
+  return registerSubscription(await navigator.serviceWorker.ready, preferences);
 }
 
 /** Register the subscription that replaces one that the push service has ended. The resident sees a failure. */

@@ -1,6 +1,6 @@
 // Shows push messages, and serves the page from a cache while its gateway is unreachable.
 
-import { getLatestAlert, INTENSITY_MIN } from "./policy.js";
+import { computeAreaIntensity, getLatestAlert, INTENSITY_MIN } from "./policy.js";
 import { CLOCK_OFFSET_KEY, hasExpired } from "./push-deadline.js";
 import { loadPreferences, renewSubscription } from "./push.js";
 import { ReceiptQueue } from "./receipts.js";
@@ -16,6 +16,7 @@ const HISTORY_KEY = "push-warnings";
 const RELEASE_0_2_HISTORY_KEY = "push-history";
 const NOTICES_KEY = "push-notices";
 const NOTICE_COUNT_MAX = 100;
+const ALARM_OPTIONS = { renotify: true, vibrate: [400, 100, 400, 100, 400] };
 const RECEIPTS_KEY = "push-receipts";
 const RENEWAL_SYNC_TAG = "renew-subscription";
 const RENEWAL_RETRY_DELAYS_S = [1, 2, 4, 8, 15, 30, 30, 30, 30];
@@ -73,29 +74,47 @@ async function handlePush(message) {
  * None has an icon, for whose download from the gateway the browser would delay it.
  */
 async function showMessage(message, isMessageExpired) {
+  if (message.type === "test") {
+    const options = { body: message.body, tag: "test", requireInteraction: true, ...ALARM_OPTIONS };
+    return self.registration.showNotification(message.title, options);
+  }
   if (message.type) return showNotice(message);
+  const preferences = await loadPreferences();
+  // The gateway has applied its threshold to the circle of the message's area. Gateways of earlier releases name none.
+  const area = message.area ?? preferences?.area ?? null;
+  const isAddressed = (place) => String(place.area) === String(area);
+  const places = preferences?.places?.map((place) => ({
+    ...place,
+    ...getAreaCircle(place.area),
+    ...(isAddressed(place) && { alarmIntensity: INTENSITY_MIN }),
+  }));
   const stored = await loadRecord(HISTORY_KEY);
   const warnings = stored?.map(restoreWarning) ?? convertHistory((await loadRecord(RELEASE_0_2_HISTORY_KEY)) ?? []);
   const warning = mergeAlert(warnings, { ...message, deadline: isMessageExpired ? null : 0 }, message.sender_id);
   if (message.status === "cancelled") {
     // Merges are not pushed. The gateway cancels only if none of the IDs that it relates can still alarm this area.
-    const isEnded = ({ event_id, status }) => status === "active" && message.related_ids.includes(event_id);
+    const isReached = (alert, place) => computeAreaIntensity(alert.alarm_area, place) >= place.alarmIntensity;
+    const isEnded = (alert) =>
+      alert.status === "active" &&
+      message.related_ids.includes(alert.event_id) &&
+      !places?.some((place) => isReached(alert, place) && !isReached(message, place));
     warning.alerts = warning.alerts.filter((alert) => !isEnded(alert));
   }
-  // The gateway has applied its threshold to the same circle.
-  const area = (await loadPreferences())?.area ?? null;
-  const position = { ...getAreaCircle(area), alarmIntensity: INTENSITY_MIN };
+  const position = { ...getAreaCircle(area), places, alarmIntensity: INTENSITY_MIN };
   const action = executeAction(warnings, warning, position, 0);
   const isAlarm = action?.kind === "sound" && !action.original;
   const current = isAlarm ? action.alert : getLatestAlert(warning);
   const isExpired = current.status === "active" && isMessageExpired;
   warning.tag ??= message.event_id;
-  await self.registration.showNotification((isExpired && current.expired_title) || current.title, {
-    body: isExpired ? "" : current.body,
+  const title = [(isExpired && current.expired_title) || current.title, places && warning.placeNames?.join(", ")];
+  // The body describes the shaking in one area.
+  const described = current.status === "active" && places?.length > 1 && places.find((place) => String(place.area) === String(current.area));
+  await self.registration.showNotification(title.filter(Boolean).join(": "), {
+    body: isExpired ? "" : [described?.name, current.body].filter(Boolean).join(": "),
     tag: warning.tag,
     timestamp: current.origin_time * 1000,
     requireInteraction: current.status === "active" && !isExpired,
-    ...(isAlarm ? { renotify: true, vibrate: [400, 100, 400, 100, 400] } : { silent: true }),
+    ...(isAlarm ? ALARM_OPTIONS : { silent: true }),
   });
   for (const notification of await self.registration.getNotifications()) {
     if (notification.tag !== warning.tag && warning.eventIds.includes(notification.tag)) notification.close();

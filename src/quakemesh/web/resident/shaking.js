@@ -32,9 +32,12 @@ export function isCovered(coverage, position) {
   return coverage.rows.some(([index, first, last]) => index === row && first <= column && column <= last);
 }
 
-/** Interpolate the alert's profile, which is only for display. Without a position, assume the worst: the epicenter. */
+/**
+ * Interpolate the alert's profile, which is only for display. Assume the worst: the nearest of the position's `places`, and
+ * without a position the epicenter.
+ */
 export function predictShaking(alert, position) {
-  const distanceKm = position ? computeDistanceKm(alert, position) : 0;
+  const distanceKm = position ? Math.min(...(position.places ?? [position]).map((place) => computeDistanceKm(alert, place))) : 0;
   const rows = alert.profile;
   const farIndex = rows.findIndex(([rowDistanceKm]) => rowDistanceKm > distanceKm);
   if (farIndex < 0) return { distanceKm, arrivalTime: alert.origin_time, intensity: 1 };

@@ -114,7 +114,8 @@ export class GatewayStream {
   #openSource(gateway, role) {
     const position = this.#handlers.getPosition();
     const known = this.#handlers.listKnownAlerts().slice(0, KNOWN_VERSION_COUNT_MAX).map(computeVersionKey).join(".");
-    const query = `format=packed&alarm_intensity=${this.#handlers.alarmIntensity}&since=0&known=${known}`;
+    const { alarmIntensity } = this.#handlers;
+    const query = `format=packed${alarmIntensity ? `&alarm_intensity=${alarmIntensity}` : ""}&since=0&known=${known}`;
     return new EventSource(`${gateway.url}/v1/alerts?${query}${position ? `&area=${roundToArea(position)}` : ""}${role}`);
   }
 

@@ -1,9 +1,9 @@
 // Writes the state to the page. Every state has a text and a symbol, so none depends on color.
 
 import { computeSignedIntensity } from "./alarms.js";
-import { getLatestAlert } from "./policy.js";
+import { findHighest, getLatestAlert } from "./policy.js";
 import { drawShakingMap, findArea } from "./shaking-map.js";
-import { predictShaking } from "./shaking.js";
+import { computeDistanceKm, predictShaking } from "./shaking.js";
 import { isCancelled } from "./warnings.js";
 
 const STATUS_SYMBOLS = {
@@ -51,6 +51,7 @@ export function renderLanguage(language, languageTexts) {
   for (const element of document.querySelectorAll("[data-text]")) {
     element.textContent = formatText(element.dataset.text);
   }
+  for (const id of ["advice-list", "alarm-advice-list"]) getElement(id).replaceChildren(createAdvice());
   getElement("language").hidden = getElement("settings").hidden = false;
 }
 
@@ -61,20 +62,61 @@ export function renderStatus(status) {
   setText("status-detail", formatText(`status_${status}_detail`));
 }
 
-export function renderLocation(position, errorKey) {
+const formatPlaceName = ({ name }) => name || formatText("location_heading");
+
+function describePosition({ latitude, longitude }) {
   const formatDegrees = (degrees, keys) =>
     formatText(keys[Number(degrees < 0)], { degrees: Math.abs(degrees).toFixed(3) });
-  const values = position && {
-    latitude: formatDegrees(position.latitude, ["north", "south"]),
-    longitude: formatDegrees(position.longitude, ["east", "west"]),
-  };
-  setText("location-state", formatText(position ? "location_set" : "location_unset", values));
+  const values = { latitude: formatDegrees(latitude, ["north", "south"]), longitude: formatDegrees(longitude, ["east", "west"]) };
+  return formatText("location_set", values);
+}
+
+/** `statuses` has the result of `selectStatus` for each place. `onChange` gets the places after a button has changed them. */
+export function renderPlaces(places, statuses, errorKey, onChange) {
   setText("location-error", errorKey ? formatText(errorKey) : "");
+  const problems = statuses.map((status) => (["outside_coverage", "no_sensors"].includes(status) ? status : null));
+  if (!hasChanged("location-state", [places, problems])) return;
+  const createButton = (key, place, changed) => {
+    const ariaLabel = `${formatText(key)}: ${formatPlaceName(place)}`;
+    return createElement("button", { type: "button", ariaLabel, onclick: () => onChange(changed) }, formatText(key));
+  };
+  const rows = places.map((place, index) => {
+    const others = places.filter((other) => other !== place);
+    return createElement(
+      "div",
+      { className: "place" },
+      place.name || others.length > 0 ? createElement("h3", {}, formatPlaceName(place)) : "",
+      createElement("p", {}, describePosition(place)),
+      index > 0 && problems[index] ? createElement("p", {}, formatText(`place_${problems[index]}`)) : "",
+      index > 0 ? createButton("move_place_first", place, [place, ...others]) : "",
+      others.length > 0 ? createButton("remove_place", place, others) : "",
+    );
+  });
+  getElement("location-state").replaceChildren(...(rows.length > 0 ? rows : [formatText("location_unset")]));
+}
+
+/** Each of `topics`, and `testTopic`, has a `label`. It has a `topic` and a `link` unless the network does not cover it. */
+export function renderNtfy(serverUrl, topics, testTopic, hasPlace) {
+  if (!hasChanged("ntfy", [topics, hasPlace])) return;
+  const createItem = ({ label, topic, link }) =>
+    createElement("p", {}, `${label}: `, topic ? createElement("a", { href: link }, topic) : formatText("place_outside_coverage"));
+  const placeholder = formatText(hasPlace ? "status_connecting" : "push_needs_location");
+  setText("ntfy-subscribe", formatText("ntfy_subscribe", { url: serverUrl }));
+  getElement("ntfy-topics").replaceChildren(...(topics.length > 0 ? topics.map(createItem) : [placeholder]));
+  getElement("ntfy-test-topic").replaceChildren(createItem(testTopic));
+}
+
+export function renderTests(tests) {
+  for (const [route, key] of Object.entries(tests)) {
+    setText(`${route}-test-state`, key ? formatText(key) : "");
+    getElement(`test-${route}`).disabled = key === "test_pending";
+  }
 }
 
 export function renderPush(pushState, isEnabled) {
   setText("push-state", formatText(`push_${pushState}`));
   setText("toggle-push", formatText(isEnabled ? "disable_push" : "enable_push"));
+  getElement("push-test").hidden = !isEnabled;
 }
 
 function formatTitle(alert, activeKey) {
@@ -84,15 +126,26 @@ function formatTitle(alert, activeKey) {
 
 const formatLevel = (intensity) => formatText(`intensity_${Math.min(10, Math.max(1, Math.round(intensity)))}`);
 
-function describeShaking(alert, position, intensityMin = 1) {
-  const { intensity, distanceKm } = predictShaking(alert, position);
-  const values = {
-    level: formatLevel(Math.max(intensity, intensityMin)),
-    magnitude: alert.magnitude.toFixed(1),
-    distance: Math.round(distanceKm),
+/** `getIntensityMin` gives the lowest intensity to show for a place. */
+function describeShaking(alert, position, getIntensityMin = () => 1) {
+  const formatLine = (key, place) => {
+    const { intensity, distanceKm } = predictShaking(alert, place);
+    return formatText(key, {
+      name: place && formatPlaceName(place),
+      level: formatLevel(Math.max(intensity, getIntensityMin(place))),
+      magnitude: alert.magnitude.toFixed(1),
+      distance: Math.round(distanceKm),
+    });
   };
-  const keys = position ? ["shaking_here", "magnitude_and_distance"] : ["shaking_at_epicenter", "magnitude"];
-  return keys.map((key) => formatText(key, values)).join("\n");
+  const lines = position?.places?.[1]
+    ? [formatText("shaking_at_places"), ...position.places.map((place) => formatLine("shaking_at_place", place))]
+    : [formatLine(position ? "shaking_here" : "shaking_at_epicenter", position)];
+  return [...lines, formatLine(!position || lines.length > 1 ? "magnitude" : "magnitude_and_distance", position)].join("\n");
+}
+
+function createAdvice() {
+  const keys = ["aftershocks", "injuries", "gas", "building", "coast", "trapped", "phone"];
+  return createElement("ul", { className: "advice" }, ...keys.map((key) => createElement("li", {}, formatText(`advice_${key}`))));
 }
 
 function formatTime(timeMs) {
@@ -141,8 +194,9 @@ function createMapDisclosure(eventId, position) {
   return details;
 }
 
-function createCard(warning, { position, settings }) {
+function createCard(warning, { position, settings }, isRecent) {
   const alert = getLatestAlert(warning);
+  const needsAdvice = isRecent && !isCancelled(warning) && !alert.drill && computeSignedIntensity(alert, position) >= settings.alarm_intensity;
   return createElement(
     "article",
     {},
@@ -150,6 +204,8 @@ function createCard(warning, { position, settings }) {
     createElement("p", { className: "note" }, formatTime(alert.origin_time * 1000)),
     isCancelled(warning) ? "" : createElement("p", {}, describeShaking(alert, position)),
     warning.explanation ? createExplanation(warning.explanation) : "",
+    needsAdvice ? createElement("h4", {}, formatText("advice_heading")) : "",
+    needsAdvice ? createAdvice() : "",
     isCancelled(warning) || alert.drill || !settings.has_maps ? "" : createMapDisclosure(alert.event_id, position),
   );
 }
@@ -162,7 +218,7 @@ export function renderWarnings(id, warnings, context) {
   });
   if (!hasChanged(id, [cards, context.position])) return;
   getElement(id).hidden = warnings.length === 0;
-  getElement(`${id}-cards`).replaceChildren(...warnings.map((warning) => createCard(warning, context)));
+  getElement(`${id}-cards`).replaceChildren(...warnings.map((warning) => createCard(warning, context, id === "notice")));
 }
 
 /** `alarm` is a result of `selectAlarm`. `needsTap` says that it should sound, but cannot. */
@@ -175,13 +231,18 @@ export function renderAlarm(alarm, position, needsTap) {
   const countdownKey = remainingS === 1 ? "countdown_one" : "countdown_other";
   const kind = alert.status === "cancelled" ? "cancelled" : alert.drill ? "drill" : "quake";
   const time = new Date(alert.origin_time * 1000).toLocaleTimeString(document.documentElement.lang);
-  const shaking = describeShaking(alert, position, computeSignedIntensity(alert, position) - SIGNED_INTENSITY_MARGIN);
+  const shaking = describeShaking(alert, position, (place) => computeSignedIntensity(alert, place) - SIGNED_INTENSITY_MARGIN);
+  const alarmedPlaces = position?.places?.filter(({ name }) => alarm.warning.placeNames?.includes(name)) ?? [];
+  setText("alarm-places", alarmedPlaces.map(formatPlaceName).join(", "));
+  getElement("alarm-advice").hidden = !(kind === "quake" && hasPassed);
   getElement("alarm-timer").hidden = kind === "cancelled";
   setText("alarm-title", formatTitle(alert, "alarm_title"));
   setText("alarm-action", formatText(kind === "cancelled" ? "cancelled_detail" : "action"));
   setText("alarm-shaking", kind === "cancelled" ? formatText("cancelled_subject", { time }) : shaking);
   setText("countdown", remainingS > 0 ? String(remainingS) : "");
-  setText("countdown-label", formatText(remainingS > 0 ? countdownKey : hasPassed ? "shaking_past" : "shaking_now"));
+  const nearest = position?.places?.[1] && findHighest(position.places, (place) => [-computeDistanceKm(alert, place)]);
+  const countdownLabel = formatText(countdownKey) + (nearest ? ` (${formatPlaceName(nearest)})` : "");
+  setText("countdown-label", remainingS > 0 ? countdownLabel : formatText(hasPassed ? "shaking_past" : "shaking_now"));
   setText("alarm-sound", needsTap ? formatText("tap_for_sound") : "");
   const explanation = kind === "cancelled" && alarm.warning.explanation;
   if (hasChanged("alarm-explanation", explanation)) {

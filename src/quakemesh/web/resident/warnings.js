@@ -1,7 +1,7 @@
 // The list of warnings that the page and the service worker each store, with the newest first. No DOM and no clock.
 //
 // A warning is a state of policy.js, with its applied `alarm`, the `sources` (gateways) that sent it, and possibly
-// `isPresumedDuplicate`. The page adds the fields that alarms.js describes.
+// `isPresumedDuplicate` and the `placeNames` that it has alarmed. The page adds the fields that alarms.js describes.
 
 import * as policy from "./policy.js";
 import { computeDistanceKm } from "./shaking.js";
@@ -63,6 +63,20 @@ export function mergeAlert(warnings, alert, source) {
  * sounded, a `sound` action names that warning in `original`, and must be silent.
  */
 export function executeAction(warnings, warning, position, now) {
+  const action = executePolicy(warnings, warning, position, now);
+  if (!position.places || !warning.alarm || warning.alarm.isCancelled) return action;
+  // A further place sounds again: the resident may be there, and may have dismissed the alarm of another.
+  const isNewAlarm = action?.kind === "sound" && !action.original;
+  const knownNames = isNewAlarm ? [] : ((action?.original ?? warning).placeNames ?? []);
+  const live = policy.listOpenAlerts(warning).filter((alert) => policy.isLive(alert, now));
+  const findAlert = (place) =>
+    live.find((alert) => policy.computeAreaIntensity(alert.alarm_area, place) >= (place.alarmIntensity ?? position.alarmIntensity));
+  const added = position.places.filter((place) => !knownNames.includes(place.name) && findAlert(place));
+  warning.placeNames = [...knownNames, ...added.map(({ name }) => name)];
+  return added.length > 0 && !isNewAlarm ? { kind: "sound", alert: findAlert(added[0]) } : action;
+}
+
+function executePolicy(warnings, warning, position, now) {
   const candidates = warnings.filter((other) => other.alarm && !other.isPresumedDuplicate && mayBeDuplicates(other, warning));
   if (warning.isPresumedDuplicate && candidates.length === 0) Object.assign(warning, { alarm: null, isPresumedDuplicate: false });
   const action = policy.planAlarmAction(warning, warning.alarm, position, now);
