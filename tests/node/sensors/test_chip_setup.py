@@ -1,5 +1,6 @@
 """`quakemesh sensor setup`, on emulated chips in virtual time."""
 
+import itertools
 import tomllib
 from importlib.resources import files
 from string import Template
@@ -128,6 +129,20 @@ def test_missing_chip_names_the_cause_and_changes_nothing(config_file, monkeypat
     with pytest.raises(InputError, match=message):
         run_setup(config_file, bus_name="absent" if fault == "no bus" else "i2c")
     assert config_file.read_text() == ENROLLED_TEXT and not bus.write_count
+
+
+def test_loose_contact_ends_the_setup_with_its_cause(config_file, monkeypatch):
+    bus, _ = attach_virtual_bus(monkeypatch, [EmulatedMpu6050()])
+    read_numbers = itertools.count(1)
+
+    def fail_some_reads(register):
+        if register == 0x74 and next(read_numbers) % 20 == 0:
+            raise OSError("no acknowledgement")
+
+    bus.before_transfer = fail_some_reads
+    with pytest.raises(InputError, match="check its contacts"):
+        run_setup(config_file)
+    assert config_file.read_text() == ENROLLED_TEXT
 
 
 def test_file_that_is_no_bus_is_refused(config_file):

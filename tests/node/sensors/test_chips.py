@@ -1,5 +1,6 @@
 """The chip drivers against emulated registers, in virtual time."""
 
+import asyncio
 import contextlib
 import errno
 import math
@@ -24,6 +25,7 @@ from support.sensors.chip_emulators import (
     build_motion,
 )
 from support.sensors.i2c_bus import attach_virtual_bus
+from support.waiting import TIMEOUT_S
 
 every_chip = pytest.mark.parametrize("emulator_type", EMULATOR_TYPES)
 START_TIME = 1_800_000_000.0
@@ -196,7 +198,7 @@ async def test_chip_is_set_up_again_after_it_lost_its_power_or_a_wire(rig, emula
             rig.bus.chips = {chip.address: chip}
 
     rig.bus.before_transfer, blocks = inject_fault, []
-    async with contextlib.aclosing(open_sensor(rig.config)) as stream:
+    async with asyncio.timeout(TIMEOUT_S), contextlib.aclosing(open_sensor(rig.config)) as stream:
         async for block in stream:
             blocks.append(block)
             if block.start_time > START_TIME + 4:

@@ -21,7 +21,7 @@ from quakemesh.node.sensors.chips import CHIP_TYPES, find_chip, open_bus
 from quakemesh.node.sensors.config import ChipConfig
 from quakemesh.seismology.ground_motion import GRAVITY_M_S2
 
-_BLOCK_COUNT = 64
+_BLOCK_COUNT, _POLL_COUNT_MAX = 64, 600
 _AXES: tuple[Literal["x", "y", "z"], ...] = ("x", "y", "z")
 _CHIP_KINDS = [chip_type.config_type.__struct_config__.tag for chip_type in CHIP_TYPES]
 
@@ -70,7 +70,11 @@ def _measure_chip(bus_path: Path) -> ChipConfig:
         chip = find_chip(bus, CHIP_TYPES)
     config = chip.config_type(bus_path, chip.address)
     with contextlib.closing(ChipReader(config).read_blocks()) as results:
-        blocks = list(itertools.islice(filter(None, results), _BLOCK_COUNT))
+        blocks = list(
+            itertools.islice(filter(None, itertools.islice(results, _POLL_COUNT_MAX)), _BLOCK_COUNT)
+        )
+    if len(blocks) < _BLOCK_COUNT:
+        raise OSError("the chip's transfers keep failing: check its contacts, and use shorter wires")
     gravity = RestState.from_samples(
         np.hstack([[item.east, item.north, item.vertical] for item in blocks])
     ).offset
