@@ -142,6 +142,8 @@ So the product alarms 0.3 s sooner than 47aefc2, and a thirteenth as many receiv
 The first run of 47aefc2 had the most contended host. Its checker has neither `strong_shaking` nor the deadlines for late warnings.
 
 The failed run had one `late_warning`. Every node that stayed reachable was warned within 1.8 s, so it concerned a subscriber, a gateway or a node that was offline. The run's files were not kept, and it was not traced.
+An attempt to reproduce it in virtual time failed: 45 runs of an M6.5 under 1,000 nodes, with 3 or 10 times the usual dropouts and half of them at 94 nodes a core, had no late warning. They have no subscribers.
+One of the starved runs with the most dropouts had a late alert instead, of 3.0 s.
 
 ### What remains
 

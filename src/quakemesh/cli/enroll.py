@@ -34,7 +34,8 @@ def enroll_machine(
         )
     else:
         write_member_config(path, enrollment)
-        print(f"Wrote {path}. Set its {'listener' if enrollment.is_gateway else '[sensor] table'}.")
+        setting = "listener" if enrollment.is_gateway else "[sensor] table, or run `quakemesh sensor setup`"
+        print(f"Wrote {path}. Set its {setting}.")
     print(
         f"Start it with: sudo systemctl enable --now quakemesh-{path.stem} "
         f"(without systemd: quakemesh {path.stem} --config {shlex.quote(str(path))})"
