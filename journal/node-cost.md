@@ -143,7 +143,7 @@ The first run of 47aefc2 had the most contended host. Its checker has neither `s
 
 The failed run had one `late_warning`. Every node that stayed reachable was warned within 1.8 s, so it concerned a subscriber, a gateway or a node that was offline. The run's files were not kept, and it was not traced.
 An attempt to reproduce it in virtual time failed: 45 runs of an M6.5 under 1,000 nodes, with 3 or 10 times the usual dropouts and half of them at 94 nodes a core, had no late warning. They have no subscribers.
-One of the starved runs with the most dropouts had a late alert instead, of 3.0 s.
+One of the starved runs with the most dropouts had a late alert instead, of 3.0 s, which that seed no longer had at `ac8a36e`. It was not traced.
 
 ### What remains
 

@@ -13,7 +13,7 @@ A host with an ADXL355, ADXL345, MPU-6050 or LSM6DS3 had to write a script. One 
 | Adafruit's libraries, and the packages `adxl355` and `lsm6ds3` | Three packages from Adafruit and two others, of which `adxl355` is an alpha that counts the FIFO's entries and does not read them. They were not examined further. |
 | **Registers, through `smbus2` and i2c-dev** | About 30 lines for each chip, one wiring scheme, no overlay and no interrupt wire. |
 
-SPI was left out: all four speak I²C, and 100 kHz carries eight times the ADXL355's data.
+SPI was left out: all four speak I²C, and 100 kHz carries several times the ADXL355's data.
 
 ## What the drivers rely on
 
@@ -56,7 +56,7 @@ discards a poll if the time since the previous one could have filled the FIFO. T
 The chip's own filter adds its delay to the third column. The CPU time excludes the emulator, and so has nothing for the kernel's driver.
 
 Six whole nodes with chips took 19 to 24 ms/s, about the idle target of 2% of a core or above it. At the same time, three nodes took 11 to 14 ms/s with a script, and the script, which read no bus, 6.
-The cost is 67 wake-ups a second of two threads. Polling on the event loop would save one thread, and block the mesh for 2.5 ms in every 15.
+The cost is spread evenly over the 67 wake-ups a second of each of two threads, the calls of `smbus2`, and the decoding and dating. Polling on the event loop would save one thread, and block the mesh for 2.5 ms in every 15.
 
 Nine `quakemesh node` processes, with all four chips and set up by `sensor setup`, played the Pleasant Hill M4.5 at its stations' positions. They certified one event, with magnitudes of 4.2 to 4.8, and all nine sirens
 (threshold II) started 4.0 s after the origin, where the P waves take 2.7 to 4.0 s. That was one run.
