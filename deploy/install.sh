@@ -60,6 +60,7 @@ if [ "$role" = node ]; then
     for group in $(getent group dialout gpio i2c spi | cut -d: -f1); do
         usermod --append --groups "$group" quakemesh-node
     done
+    install -D -m 644 -t /etc/udev/rules.d "$deploy_directory/60-quakemesh-relay.rules"
     install -m 644 -t /etc/systemd/system "$deploy_directory"/upgrade-quakemesh.*
     systemctl --quiet enable upgrade-quakemesh.timer
 fi

@@ -16,7 +16,8 @@ from quakemesh.member.uploader import Uploader
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.recorder import Recorder
 from quakemesh.node.runtime import run_node
-from quakemesh.node.siren_driver import SirenConfig, SirenDriver
+from quakemesh.node.siren_config import SirenConfig
+from quakemesh.node.siren_driver import SirenDriver
 from quakemesh.protocol.keys import write_signing_key
 from quakemesh.protocol.peak_reports import PeakReport
 from quakemesh.protocol.upload import Upload

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from quakemesh.member import warning_store
 from quakemesh.member.environment import Environment
 from quakemesh.node.runtime import run_node
-from quakemesh.node.siren_driver import SirenConfig
+from quakemesh.node.siren_config import SirenConfig
 from quakemesh.node.siren_history import FILE_NAME, SirenHistory
 from quakemesh.protocol.messages import Role
 from quakemesh.warning.state import AlertVersion, WarningState

@@ -37,6 +37,8 @@ class Order(NamedTuple):
 
     event_id: str
     solution: Solution | None = None
+    site_ids: tuple[str, ...] = ()
+    """If there are any, the drill sounds only there."""
 
 
 class OrderResult(NamedTuple):
@@ -138,10 +140,10 @@ class OrderSubmission:
 
     def _sign_certificate(self, receipt: OrderReceipt) -> Certificate | None:
         """The time is the gateway's, so a wrong clock on this machine does not shorten a drill."""
-        key, key_chain, (event_id, solution) = self._key, self._roster.key_chain, self._order
+        key, key_chain, (event_id, solution, site_ids) = self._key, self._roster.key_chain, self._order
         if solution is not None:
             solution = replace(solution, origin_time=receipt.time)
-            return orders.sign_drill(key, key_chain, event_id, solution, receipt.time)
+            return orders.sign_drill(key, key_chain, event_id, solution, receipt.time, site_ids)
         if receipt.certificate is None:
             return None
         return orders.sign_cancellation(key, key_chain, receipt.certificate.alert, receipt.time)

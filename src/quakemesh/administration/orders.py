@@ -1,6 +1,7 @@
 """Validates and logs the drills and cancellations of the operator."""
 
 import asyncio
+import difflib
 import time
 from collections.abc import Sequence
 from secrets import randbits
@@ -14,6 +15,7 @@ from quakemesh.protocol.alerts import EventId
 from quakemesh.protocol.certificates import verify_solution
 from quakemesh.protocol.event_ids import build_event_id
 from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.site_drills import SITE_COUNT_MAX
 from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.alarm_rule import forecast_source_area
 from quakemesh.seismology.geometry import compute_distance_km
@@ -30,6 +32,24 @@ def build_drill(latitude: float, longitude: float, depth_km: float, magnitude: f
     except VerificationError as error:
         raise InputError(str(error)) from error
     return Order(build_event_id(now, randbits(32)), solution)
+
+
+def build_site_drill(roster: Roster, typed_site_ids: Sequence[str]) -> Order:
+    """The public catalog lists its epicenter, so that is the network's center and not a site's position."""
+    known_ids = {roster.get_member(index).station.site_id for index in roster.sensor_indexes}
+    site_ids = tuple(dict.fromkeys(site_id.strip() for site_id in typed_site_ids))
+    for site_id in site_ids:
+        if site_id not in known_ids:
+            matches = difflib.get_close_matches(site_id.lower(), known_ids, n=1)
+            advice = f"did you mean {matches[0]!r}?" if matches else "see `quakemesh network list`"
+            raise InputError(f"the published roster has no active node at site {site_id!r}; {advice}")
+    if len(site_ids) > SITE_COUNT_MAX:
+        raise InputError(f"the drill has {len(site_ids)} sites; expected at most {SITE_COUNT_MAX} at a time")
+    extent = NetworkExtent.from_positions(*_get_sensor_positions(roster))
+    drill = build_drill(
+        round(float(extent.latitude), 1), round(float(extent.longitude), 1), depth_km=10.0, magnitude=0.0
+    )
+    return drill._replace(site_ids=site_ids)
 
 
 def can_sound_siren(roster: Roster, solution: Solution) -> bool:
@@ -74,6 +94,7 @@ async def execute_order(
     key, catalog_url = network.read_signing_key(), network.settings.catalog_url
     submission = OrderSubmission(key, network.read_roster(), order, gateway_urls, catalog_url)
     description = f"order {'cancellation' if order.solution is None else 'drill'} {order.event_id}"
+    description += f" at {', '.join(order.site_ids)}" if order.site_ids else ""
     log_task = asyncio.create_task(asyncio.to_thread(network.log_urgent_action, description))
     try:
         return await submission.execute(timeout_s)

@@ -17,6 +17,7 @@ from quakemesh.catalog.receipt_store import select_resident_receipts, select_sir
 from quakemesh.catalog.roster_archive import merge_stations
 from quakemesh.formats.timestamps import format_time
 from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.site_drills import is_site_drill, is_site_drilled
 from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity, merge_areas
 from quakemesh.seismology.coverage import PUBLIC_AREA_DEGREES
 from quakemesh.seismology.ground_motion import predict_shaking
@@ -151,6 +152,12 @@ def _select_siren_samples(
 ) -> list[_Sample]:
     receipts = select_siren_receipts(connection, (event.event_id, *event.linked_event_ids))
     intensities = compute_area_intensity(alarm_area, stations.latitude, stations.longitude)
+
+    def is_due(index: int, siren_intensity: float) -> bool:
+        if is_site_drill(event.alert):
+            return is_site_drilled(event.alert, roster.get_member(index).station.site_id)
+        return bool(intensities[index] >= siren_intensity)
+
     samples = []
     for status in select_node_statuses(connection):
         if (index := status.node_index) >= len(intensities) or (health := status.health) is None:
@@ -159,7 +166,7 @@ def _select_siren_samples(
         was_member = start_time_ms is not None and start_time_ms / 1000 <= event.solution.origin_time
         if receipt is not None and (was_member or receipt.outcome != "missed"):
             outcome, time = str(receipt.outcome), receipt.time_ms / 1000
-        elif was_member and intensities[index] >= (health.siren_intensity or np.inf):
+        elif was_member and health.siren_intensity and is_due(index, health.siren_intensity):
             if event.is_shadow_mode or roster.is_revoked(index):
                 continue
             outcome, time = "unknown", 0.0

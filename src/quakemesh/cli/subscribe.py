@@ -80,4 +80,5 @@ def print_alerts(
 
 
 def _log_explanation(explanation: Explanation) -> None:
-    _logger.info("the operator explains event %s: %s", explanation.event_id, explanation.get_text("en"))
+    subject = "gives notice" if explanation.is_notice else f"explains event {explanation.event_id}"
+    _logger.info("the operator %s: %s", subject, explanation.get_text("en"))

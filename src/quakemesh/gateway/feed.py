@@ -14,6 +14,7 @@ from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.silent_test import SilentTestProof
+from quakemesh.protocol.site_drills import is_site_drill
 from quakemesh.uptime import get_uptime_s
 from quakemesh.warning.state import WarningState
 from quakemesh.warning.tables import WarningTable
@@ -79,7 +80,7 @@ class SilentTestState(msgspec.Struct, frozen=True):
 
 
 class ShadowWarning(msgspec.Struct, frozen=True):
-    """A quake that began in shadow mode. Only the operator's orders see it."""
+    """A quake that began in shadow mode, or a drill of chosen sites. Only the operator's orders see it."""
 
     state: WarningState
 
@@ -107,6 +108,7 @@ class FeedState:
         self.rival_changes: tuple[EpochChange, ...] = ()
         self.warnings, self.shadow_warnings = WarningTable(), WarningTable()
         self.cap_log = CapLog()
+        self.notice: SignedExplanation | None = None
         self.output_problems: dict[str, OutputStatus] = {}
         self._can_warn_until = 0.0
 
@@ -158,6 +160,8 @@ class FeedState:
                 self.output_problems.pop(update.name, None)
             case OutputStatus():
                 self.output_problems[update.name] = update
+            case SignedExplanation():
+                self.notice = update  # `merge_update` puts any other into its warning.
             case CapHistory():
                 self.cap_log.add_history(update)
             case ShadowWarning():
@@ -170,6 +174,10 @@ class FeedState:
         """Return what to pass to `apply_update` for an update of the source, which can repeat or lag."""
         now = get_uptime_s()
         match update:
+            case SignedExplanation() if update.explanation.is_notice:
+                return update if update.replaces(self.notice) else None
+            case WarningState() if is_site_drill(update.versions[0].alert):
+                return self.merge_update(ShadowWarning(update))
             case SignedExplanation():
                 known = self.warnings.get_state(update.explanation.event_id)
                 is_new = update.replaces(None if known is None else known.explanation)
@@ -188,7 +196,7 @@ class FeedState:
         return [
             *(
                 update
-                for update in (self.keys, self.silent_test, self.partners, self.drain)
+                for update in (self.keys, self.silent_test, self.partners, self.drain, self.notice)
                 if update is not None
             ),
             EpochsUpdate(self.epoch_changes, self.rival_changes),

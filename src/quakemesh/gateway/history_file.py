@@ -17,6 +17,7 @@ _WRITE_DELAY_S = 0.2
 class History(StoredWarnings, kw_only=True, omit_defaults=True):
     shadow_states: list[WarningState] = msgspec.field(default_factory=list)
     cap: CapHistory = CapHistory()
+    notice: SignedExplanation | None = None
 
 
 class _WithheldAlert(msgspec.Struct):
@@ -54,12 +55,15 @@ def create_history_store(
             restore_update(ShadowWarning(warning))
         for warning in history.states:
             restore_update(warning)
+        if history.notice is not None:
+            restore_update(history.notice)
 
     def build_history() -> History:
         return History(
             states=[warning.clear_deadlines() for warning in state.warnings],
             shadow_states=[warning.clear_deadlines() for warning in state.shadow_warnings],
             cap=state.cap_log.export_history(),
+            notice=state.notice,
         )
 
     return WarningStore(path, decode_history, restore_history, build_history, _WRITE_DELAY_S)

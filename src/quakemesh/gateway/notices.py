@@ -1,4 +1,4 @@
-"""What outputs send besides alerts: explanations for residents, and problems for the operator."""
+"""What outputs send besides alerts: explanations and notices for residents, and problems for the operator."""
 
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -28,7 +28,7 @@ class OperatorNotice(msgspec.Struct, frozen=True):
 class Notice:
     """A message that sounds no alarm. It replaces an unsent one with the same `type` and `key`."""
 
-    type: Literal["explanation", "operator"]
+    type: Literal["explanation", "notice", "operator"]
     key: str
     issued_time: float
     deadline: float
@@ -45,15 +45,16 @@ class Notice:
 
 
 def build_explanation_notice(explanation: Explanation) -> Notice:
+    title_key = "organizer_notice_title" if explanation.is_notice else "explanation_title"
     wordings = {
-        language: Wording(texts["explanation_title"], "", explanation.get_text(language))
+        language: Wording(texts[title_key], "", explanation.get_text(language))
         for language, texts in load_locales().items()
     }
     event_id, issued_time = explanation.event_id, explanation.issued_time
-    fields = {"event_id": event_id, "texts": explanation.texts}
-    return Notice(
-        "explanation", event_id, issued_time, issued_time + _EXPLANATION_TIMEOUT_S, fields, wordings
-    )
+    deadline, fields = issued_time + _EXPLANATION_TIMEOUT_S, {"texts": explanation.texts}
+    if explanation.is_notice:
+        return Notice("notice", event_id, issued_time, deadline, fields, wordings)
+    return Notice("explanation", event_id, issued_time, deadline, {"event_id": event_id, **fields}, wordings)
 
 
 def build_operator_notice(notice: OperatorNotice) -> Notice:

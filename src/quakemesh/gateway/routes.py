@@ -182,7 +182,8 @@ class _Handlers:
             verify_explanation(self._require_keys().current_key, explanation, self._state.get_time())
         except VerificationError as error:
             raise web.HTTPBadRequest(text=f"invalid explanation: {error}") from error
-        if not self._is_event_known(event_id := explanation.explanation.event_id):
+        event_id = explanation.explanation.event_id
+        if not (explanation.explanation.is_notice or self._is_event_known(event_id)):
             raise web.HTTPNotFound(text=f"no recent event has the ID {event_id}")
         self._submit_order(explanation)
         return web.Response(status=web.HTTPAccepted.status_code)

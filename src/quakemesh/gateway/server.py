@@ -87,7 +87,7 @@ async def serve_source(
         asyncio.get_running_loop().call_soon(output_group.publish_update, merged)
         if isinstance(merged, WarningState):
             partner_watch.expect_echoes(merged)
-        if store is not None and isinstance(merged, WarningState | ShadowWarning):
+        if store is not None and isinstance(merged, WarningState | ShadowWarning | SignedExplanation):
             store.mark_changed()
 
     def submit_order(order: SignedOrder | SignedExplanation | OutputStatus) -> None:

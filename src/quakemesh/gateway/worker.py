@@ -30,6 +30,7 @@ from quakemesh.gateway.routes import build_application
 from quakemesh.gateway.tls import load_tls_context
 from quakemesh.http.server import open_server
 from quakemesh.protocol.delivery_receipts import compute_receipt_weight
+from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.silent_test import SilentTestProof
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 from quakemesh.uptime import get_uptime_s
@@ -101,6 +102,9 @@ class Worker:
             self._queue_versions(update)
             if update.explanation is not None and update.explanation != (known and known.explanation):
                 self._fanout.queue_background(functools.partial(encode_explanation, update.explanation))
+        elif isinstance(update, SignedExplanation):
+            if self._state.get_time() < update.explanation.expiry_time:
+                self._fanout.queue_background(functools.partial(encode_explanation, update))
         elif isinstance(update, PartnersUpdate):
             self._fanout.set_down_urls(update.down_urls)
         elif isinstance(update, SilentTestProof):
@@ -205,7 +209,7 @@ class Worker:
     def _encode_explanations(self) -> bytes:
         now, explanations = (
             self._state.get_time(),
-            filter(None, (warning.explanation for warning in self._state.warnings)),
+            filter(None, (self._state.notice, *(warning.explanation for warning in self._state.warnings))),
         )
         return b"".join(
             encode_explanation(signed) for signed in explanations if now < signed.explanation.expiry_time

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import shutil
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -11,12 +10,12 @@ from typing import NamedTuple
 from cachetools import FIFOCache
 from msgspec.structs import replace
 
-from quakemesh.errors import InputError
 from quakemesh.formats.timestamps import format_time
 from quakemesh.member.warning_store import WarningStore
 from quakemesh.node.process_info import read_process_identity
+from quakemesh.node.siren_config import SirenConfig as SirenConfig
+from quakemesh.node.siren_config import build_commands
 from quakemesh.node.siren_driver import DesiredState, Request, Run, SirenDriver
-from quakemesh.node.siren_driver import SirenConfig as SirenConfig
 from quakemesh.node.siren_history import FILE_NAME, RECEIVER_NAME, SirenHistory, decode_history
 from quakemesh.node.siren_receipts import SirenReceipts
 from quakemesh.protocol.alerts import Alert
@@ -53,9 +52,7 @@ class Siren:
     """`run` must be running. `is_catching_up` tells whether peers have alerts that the node lacks."""
 
     def __init__(self, config: SirenConfig, data_directory: Path) -> None:
-        for command in filter(None, (config.command, config.cancel_command)):
-            if shutil.which(command[0]) is None:
-                raise InputError(f"siren command {command[0]!r} is not an executable file or on PATH")
+        commands = build_commands(config, data_directory)
         self.is_catching_up: Callable[[], bool] = lambda: False
         self.on_start: Callable[[bool], None] = lambda _is_drill: None
         """Called just before each start of `command`."""
@@ -67,7 +64,7 @@ class Siren:
         )
         self.receipts = SirenReceipts(self.store.mark_changed)
         self._config = config
-        self._driver = SirenDriver(config, lambda is_drill: self.on_start(is_drill))
+        self._driver = SirenDriver(commands, config.timeout_s, lambda is_drill: self.on_start(is_drill))
         self._boot_time = get_uptime_s()
         self._position: Position | None = None
         self._warnings, self._applied = WarningTable(), AppliedTable(_APPLIED_EVENT_COUNT_MAX)
@@ -93,7 +90,9 @@ class Siren:
         return list(self._warnings)
 
     def set_station(self, station: Station) -> None:
-        self._position = Position(station.latitude, station.longitude, self._config.alarm_intensity)
+        self._position = Position(
+            station.latitude, station.longitude, self._config.alarm_intensity, site_id=station.site_id
+        )
 
     def handle_state(self, state: WarningState) -> None:
         """An alarm's command starts before this returns."""

@@ -13,12 +13,10 @@ import subprocess
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import NamedTuple
 
-import msgspec
-
+from quakemesh.node.siren_config import Command, SirenCommands
 from quakemesh.uptime import get_uptime_s
-from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY, Intensity
 
 EFFECT_DELAY_S_MAX = 3.0
 """A command has taken effect once it has exited, or has run for this long."""
@@ -31,18 +29,6 @@ _GUARD_SCRIPT = '[ "$0" ] && read -r u _ </proc/uptime && [ "${u%.*}${u#*.}" -gt
 
 _logger = logging.getLogger(__name__)
 
-Command = Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
-"""A program and its arguments. No shell interprets them."""
-
-
-class SirenConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """The `[siren]` table of a node. `cancel_command` runs if an alert that sounded is cancelled."""
-
-    command: Command
-    cancel_command: Command | None = None
-    alarm_intensity: Intensity = DEFAULT_ALARM_INTENSITY
-    timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 300.0
-
 
 @dataclass(frozen=True, eq=False)
 class Request:
@@ -51,6 +37,10 @@ class Request:
     warning_id: str
     variables: dict[str, str]
     deadline: float = math.inf
+
+    @property
+    def is_drill(self) -> bool:
+        return self.variables["QUAKEMESH_DRILL"] == "1"
 
 
 class DesiredState(NamedTuple):
@@ -75,7 +65,7 @@ class Run:
 
 
 class SirenDriver:
-    def __init__(self, config: SirenConfig, on_start: Callable[[bool], None]) -> None:
+    def __init__(self, commands: SirenCommands, timeout_s: float, on_start: Callable[[bool], None]) -> None:
         self.runs: list[Run] = []
         """Those whose process group may still exist."""
         self.failure: str | None = None
@@ -83,7 +73,8 @@ class SirenDriver:
         self.last_alarm: Run | None = None
         self.finished_cancellation: Request | None = None
         self._on_start = on_start
-        self._config = config
+        self._commands = commands
+        self._timeout_s = timeout_s
         self._started_alarm: Request | None = None
         self._started_cancellation: Request | None = None
         self._is_on = False
@@ -97,7 +88,8 @@ class SirenDriver:
 
     @property
     def _needs_repeat(self) -> bool:
-        return self._last_start_time < self._settle_times[not self._is_on]
+        """The built-in outputs act in the order of their starts, and need no repeat."""
+        return not self._commands.is_exclusive and self._last_start_time < self._settle_times[not self._is_on]
 
     def apply_state(self, desired: DesiredState) -> None:
         """Call it after each change, and repeatedly while a cancellation is pending or not `is_idle`."""
@@ -129,7 +121,7 @@ class SirenDriver:
         self.runs = [run for run in runs if self._supervise_run(run, now)]
 
     def _turn_off(self, request: Request | None, now: float) -> None:
-        if request is None or self._config.cancel_command is None:
+        if request is None or self._commands.cancellation is None or self._would_mislead(request):
             # `command` is left to finish, since it may have to release a relay.
             self._started_cancellation = self.finished_cancellation = request
             return
@@ -142,8 +134,16 @@ class SirenDriver:
         blocking = [run for run in self.runs if run.is_alarm or not run.has_exited]
         if all(now > run.stop_time + 2 * _EXIT_WAIT_S_MAX for run in blocking):
             self._started_cancellation = request
-            if self._start_command(self._config.cancel_command, request, is_alarm=False) is None:
+            if self._start_command(self._commands.cancellation, request, is_alarm=False) is None:
                 self.finished_cancellation = request
+
+    def _would_mislead(self, cancellation: Request) -> bool:
+        """Listeners apply a spoken cancellation to the last alarm. The built-in outputs end by themselves."""
+        run = self.last_alarm
+        if run is None or not self._commands.is_exclusive:
+            return False
+        has_finished = run.has_exited and run.stop_time == math.inf
+        return has_finished and run.request.warning_id != cancellation.warning_id
 
     def _stop_runs(self, runs: list[Run], now: float, is_alarm: bool) -> None:
         """SIGTERM precedes SIGKILL, so that a script can release its lock or relay."""
@@ -157,9 +157,20 @@ class SirenDriver:
                 _signal_group(run, signal.SIGTERM)
 
     def _start_alarm(self, request: Request) -> None:
-        self._on_start(request.variables["QUAKEMESH_DRILL"] == "1")
-        self._started_alarm = request
-        self.last_alarm = self._start_command(self._config.command, request, is_alarm=True)
+        self._started_alarm, commands = request, self._commands
+        if commands.is_exclusive:
+            playing = [
+                run
+                for run in self.runs
+                if run.is_alarm and run.stop_time == math.inf and run.process.poll() is None
+            ]
+            if request.is_drill and any(not run.request.is_drill for run in playing):
+                return  # A drill never interrupts a real alarm.
+            self._stop_runs(playing, get_uptime_s(), is_alarm=True)
+        self._on_start(request.is_drill)
+        self.last_alarm = self._start_command(
+            commands.drill if request.is_drill else commands.alarm, request, is_alarm=True
+        )
 
     def _start_command(self, command: Command, request: Request, is_alarm: bool) -> Run | None:
         self._is_on, self._last_start_time = is_alarm, get_uptime_s()
@@ -184,8 +195,8 @@ class SirenDriver:
             run.has_taken_effect |= age_s >= EFFECT_DELAY_S_MAX if exit_code is None else exit_code >= 0
             if exit_code is not None:
                 self._record_result(run.is_alarm, f"exited with code {exit_code}" if exit_code else None)
-            elif age_s >= self._config.timeout_s:
-                self._record_result(run.is_alarm, f"exceeded timeout_s={self._config.timeout_s:g}")
+            elif age_s >= self._timeout_s:
+                self._record_result(run.is_alarm, f"exceeded timeout_s={self._timeout_s:g}")
                 run.has_taken_effect = True
                 self._stop_runs([run], now, run.is_alarm)
             if not run.is_alarm and (exit_code is not None or run.stop_time < math.inf):
@@ -194,7 +205,7 @@ class SirenDriver:
         if now >= run.stop_time + _EXIT_WAIT_S_MAX:
             _signal_group(run, signal.SIGKILL)
             return not run.has_exited
-        is_tracked = is_stopped or age_s < self._config.timeout_s
+        is_tracked = is_stopped or age_s < self._timeout_s
         return not run.has_exited or (is_tracked and _signal_group(run, 0))
 
     def _record_result(self, is_alarm: bool, failure: str | None) -> None:

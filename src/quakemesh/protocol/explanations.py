@@ -1,4 +1,4 @@
-"""The organizer's explanation of an alert to residents, signed with the network's key."""
+"""The organizer's explanation of an alert, or general notice, signed with the network's key."""
 
 from typing import Annotated
 
@@ -14,6 +14,8 @@ from quakemesh.protocol.roster import Roster
 
 EXPLANATION_LIFETIME_S = 24 * 3600.0
 EXPLANATION_LENGTH_MAX = 500
+NOTICE_ID = "notice"
+"""The `event_id` of a notice, so each replaces the last. No event has an ID of this length."""
 
 _Text = Annotated[str, msgspec.Meta(min_length=1, max_length=EXPLANATION_LENGTH_MAX)]
 
@@ -24,6 +26,10 @@ class Explanation(msgspec.Struct, frozen=True):
     event_id: EventId
     issued_time_ms: TimeMs
     texts: Annotated[dict[str, _Text], msgspec.Meta(min_length=1)]
+
+    @property
+    def is_notice(self) -> bool:
+        return self.event_id == NOTICE_ID
 
     @property
     def issued_time(self) -> float:

@@ -1,10 +1,9 @@
 """Drills and cancellations. The operator signs them with the network's key, so they need no committee.
 
-An order is a `Certificate` with an `operator_signature`, and spreads like any other. A drill with an empty
-alarm area sounds nowhere, so a later release can use its `extension` for a silent notice or for chosen sites.
+An order is a `Certificate` with an `operator_signature`, and spreads like any other.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import msgspec
 from msgspec.structs import replace
@@ -17,6 +16,7 @@ from quakemesh.protocol.issues import add_earlier_issues
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import Signature, sign_value, verify_value
 from quakemesh.protocol.picks import TimeMs
+from quakemesh.protocol.site_drills import encode_sites
 from quakemesh.protocol.versions import compute_issuer_id, compute_next_version
 from quakemesh.protocol.votes import NULL_BALLOT, get_signed_value
 from quakemesh.seismology.alarm_rule import forecast_source_area
@@ -75,11 +75,18 @@ def find_current_certificate(certificates: Iterable[Certificate], event_id: str)
 
 
 def sign_drill(
-    key: SigningKey, key_chain: KeyChain, event_id: str, solution: Solution, now: float
+    key: SigningKey,
+    key_chain: KeyChain,
+    event_id: str,
+    solution: Solution,
+    now: float,
+    site_ids: Collection[str] = (),
 ) -> Certificate:
     alert = Alert(
         event_id, 0, "active", 0, solution, (), drill=True, alarm_area=forecast_source_area(solution)
     )
+    if site_ids:
+        alert = replace(alert, alarm_area=b"", extension=encode_sites(event_id, site_ids))
     return sign_next_version(key, key_chain, alert, now)
 
 

@@ -26,7 +26,8 @@ import msgspec
 from msgspec.structs import replace
 
 from quakemesh.protocol.explanations import SignedExplanation
-from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity
+from quakemesh.protocol.site_drills import is_site_drill, is_site_drilled
+from quakemesh.seismology.alarm_area import INTENSITY_MAX, AlarmArea, compute_area_intensity
 from quakemesh.warning.state import AlertVersion, WarningState
 
 Intensity = Annotated[float, msgspec.Meta(ge=1, le=10)]
@@ -48,9 +49,13 @@ class Position(NamedTuple):
     longitude: float
     alarm_intensity: float = DEFAULT_ALARM_INTENSITY
     radius_km: float = 0.0
+    site_id: str = ""
+    """Only a node has one."""
 
     def compute_intensity(self, version: AlertVersion) -> float:
         """Return the highest intensity that `version`, or an earlier one, has forecast here."""
+        if is_site_drill(version.alert):
+            return INTENSITY_MAX if is_site_drilled(version.alert, self.site_id) else 0.0
         return _compute_intensity(version.alert.get_alarm_area(), self)
 
     def is_reached(self, version: AlertVersion) -> bool:

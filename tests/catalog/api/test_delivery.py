@@ -8,6 +8,7 @@ from quakemesh.catalog import receipt_store
 from quakemesh.member import receipt_intake
 from quakemesh.protocol.delivery_receipts import SirenReceipt
 from quakemesh.protocol.health import Activity, Health
+from quakemesh.protocol.orders import sign_drill
 from quakemesh.seismology.ground_motion import predict_shaking
 from support.catalog.network import OPERATOR_TOKEN, SOLUTION
 
@@ -105,6 +106,17 @@ async def test_sirens_are_counted_by_outcome_and_a_lone_one_is_not_located(netwo
     assert get_area(public, AREA) == get_area(private, AREA) != dict.fromkeys(public["channels"])
     assert get_area(public, (37.9, -122.15))["siren"] is None
     assert get_area(private, (37.9, -122.15))["siren"]["sounded_count"] == 1
+
+
+async def test_drill_of_one_site_expects_only_its_siren(sqlite_network):
+    network, now = sqlite_network, time.time() - 100
+    site_id, solution = network.roster.get_member(2).station.site_id, replace(SOLUTION, origin_time=now)
+    drill = sign_drill(network.signing_key, network.roster.key_chain, "a", solution, now, [site_id])
+    await network.upload_records(4, certificates=(drill,))
+    for node_index in (1, 2, 5):
+        await upload_siren_health(network, node_index, intensity=1.0)
+    report = await network.fetch_json("/v1/events/a/delivery")
+    assert report["channels"]["siren"]["unknown_count"] == 1
 
 
 async def test_receipts_are_bounded_for_each_event(sqlite_network, monkeypatch):

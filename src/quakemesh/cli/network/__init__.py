@@ -35,7 +35,12 @@ _PANELS: dict[str, dict[str, Callable[..., None]]] = {
         "settings": detection.print_settings,
         "apply-settings": detection.apply_settings,
     },
-    "Alerts": {"drill": orders.start_drill, "cancel": orders.cancel_event, "explain": orders.explain_event},
+    "Alerts": {
+        "drill": orders.start_drill,
+        "cancel": orders.cancel_event,
+        "explain": orders.explain_event,
+        "notice": orders.send_notice,
+    },
 }
 
 

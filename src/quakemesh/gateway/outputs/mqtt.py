@@ -191,7 +191,8 @@ class MqttOutput(Output):
         if action is None or action.kind == "report":
             await client.probe_broker()
             if self._is_due(message):
-                await self._publish_record(client, f"{topic}/{'alerts' if action else 'operator'}", message)
+                subtopic = "alerts" if message.notice is None else message.notice.type
+                await self._publish_record(client, f"{topic}/{subtopic}", message)
             return
         claim = Claim.from_action(self._sender_id, action)
         await self._wait_for_turn(client, claim, action)

@@ -67,6 +67,8 @@ class NtfyOutput(Output):
 
     async def _send_message(self, message: Message) -> None:
         action, notice = message.action, message.notice
+        if message.key[0] == "notice" and not self._server.has_spare_request(alarm_count=2):
+            raise RefusedMessageError("a notice was dropped, because alarms may need the remaining requests")
         if action is not None:
             if notice is not None and not self._server.has_spare_request(alarm_count=2):
                 return self._postpone_message(message)  # Alarms may need the remaining requests.
@@ -152,7 +154,8 @@ class NtfyOutput(Output):
 
     async def _publish_notice(self, message: Message, wording: Wording) -> None:
         if (action := message.action) is None or message.notice is None:
-            return await self._publish_text(message.message_id, wording, _DEFAULT_PRIORITY)
+            priority = _DEFAULT_PRIORITY if message.key[0] == "operator" else _SILENT_PRIORITY
+            return await self._publish_text(message.message_id, wording, priority)
         sequence_id = f"explanation-{message.notice.key}"
         shown, claim = self._last_events.get(sequence_id), Claim.from_action(self._server.sender_id, action)
         if (shown and shown.message) != wording.body and not self._log.has_later_explanation(claim, action):

@@ -32,6 +32,7 @@ _WRITE_DELAY_S = 0.5
 class _StoredAreas(StoredWarnings, kw_only=True):
     areas: list[Area] = []  # noqa: RUF012
     """Phones keep their topics, so an area stays when the roster no longer covers it."""
+    sent_keys: list[bytes] = []  # noqa: RUF012
 
 
 def format_topic_suffix(area: Area, language: str) -> str:
@@ -128,8 +129,8 @@ class AreaPublisher:
         output = _AreaOutput(
             self._context, f"topic {suffix}", topic, self._server, compute_area_radius_km(area.center[0])
         )
-        for state in self._context.state.warnings:
-            output.publish_update(state)
+        for update in filter(None, (*self._context.state.warnings, self._context.state.notice)):
+            output.publish_update(update)
         if self._tasks is not None:
             self._tasks.create_task(output.run())
         return output
@@ -149,9 +150,12 @@ class AreaPublisher:
         applied = {
             output.storage_name: states for output in self._list_outputs() if (states := list(output.applied))
         }
-        return _StoredAreas(applied=applied, areas=list(self._outputs))
+        return _StoredAreas(
+            applied=applied, areas=list(self._outputs), sent_keys=list(self._context.sent_keys)
+        )
 
     def _restore_content(self, content: _StoredAreas) -> None:
+        self._context.sent_keys.update(dict.fromkeys(content.sent_keys))
         self._add_areas(content.areas)
         for output in self._list_outputs():
             output.restore_records(content.applied.get(output.storage_name, []))

@@ -15,10 +15,11 @@ from cachetools import FIFOCache
 
 from quakemesh.gateway.config import OutputConfig
 from quakemesh.gateway.feed import FeedState, StatusUpdate, Update
-from quakemesh.gateway.notices import OperatorNotice, build_operator_notice
+from quakemesh.gateway.notices import OperatorNotice, build_explanation_notice, build_operator_notice
 from quakemesh.gateway.outputs.errors import RefusedMessageError, describe_error, get_error_status
 from quakemesh.gateway.outputs.messages import Message
 from quakemesh.gateway.outputs.status import OutputStatus, ReportStatus, check_position
+from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.uptime import get_uptime_s
 from quakemesh.waiting import wait_for_event
 from quakemesh.warning.policy import ActionKind, AppliedState, Position
@@ -54,6 +55,7 @@ class Output(ABC):
     """`label` is public. `destination` identifies the receiver in stored records, and can be a secret."""
 
     action_kinds: frozenset[ActionKind]
+    sends_notices = True
 
     def __init__(
         self,
@@ -89,6 +91,10 @@ class Output(ABC):
         elif isinstance(update, OperatorNotice) and self._notifies_operator:
             notice = build_operator_notice(update)
             self._queue_message(Message((notice.type, notice.key), notice.message_id, notice=notice))
+        elif isinstance(update, SignedExplanation) and self.sends_notices:
+            notice = build_explanation_notice(update.explanation)
+            if self._state.get_time() < notice.deadline:
+                self._queue_message(Message((notice.type, notice.key), notice.message_id, notice=notice))
         elif isinstance(update, StatusUpdate):
             held_ids, self._held_ids = self._held_ids, set()
             for warning_id in held_ids:

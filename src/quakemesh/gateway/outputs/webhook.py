@@ -42,6 +42,7 @@ class WebhookOutput(Output):
         self._timeout_s = REQUEST_TIMEOUT_S
         """Follows a slow receiver, which would otherwise get each message again and again."""
         self._config = config
+        self.sends_notices = config.format == "json"
         self._signer = Webhook(config.secret)
         self._requests: dict[asyncio.Task[None], _Request] = {}
         self._overload_end_time = -math.inf

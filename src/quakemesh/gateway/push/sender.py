@@ -14,6 +14,7 @@ from cachetools import LRUCache
 from quakemesh.gateway.api import REPLAY_DURATION_S, compute_area_radius_km
 from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, PartnersUpdate, Update
+from quakemesh.gateway.notices import build_explanation_notice
 from quakemesh.gateway.outputs.messages import Message
 from quakemesh.gateway.outputs.status import LOADING_PROBLEM, OutputStatus, ReportStatus
 from quakemesh.gateway.push.assignment import RangeRoles
@@ -27,6 +28,7 @@ from quakemesh.gateway.push.service import PushService
 from quakemesh.gateway.push.shard import GroupKey, Groups, Shard
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.protocol.delivery_receipts import compute_receipt_weight
+from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.seismology.alarm_area import compute_area_intensity, merge_areas
 from quakemesh.uptime import get_uptime_s
 from quakemesh.warning.policy import Action, AppliedState, Position, plan_actions
@@ -78,6 +80,8 @@ class PushSender:
         self._state.apply_update(update)
         if isinstance(update, WarningState):
             self._plan_notifications(update, self._areas)
+        elif isinstance(update, SignedExplanation):
+            self._plan_notice(self._areas)
         elif isinstance(update, PartnersUpdate):
             for service in self._services.values():
                 service.set_down_urls(update.down_urls)
@@ -167,10 +171,24 @@ class PushSender:
             for event_id in action.state.event_ids:
                 if (alarm := self._notifications.get(("sound", event_id), {}).get(area)) is not None:
                     alarm.deadline = 0.0  # A cancellation withdraws the unsent alarms.
+        self._replace_notification(message.key, issued_time, notification, area)
+
+    def _plan_notice(self, areas: Collection[_Position]) -> None:
+        if self._state.notice is not None:
+            notice = build_explanation_notice(self._state.notice.explanation)
+            notification = build_explanation_notification(
+                notice, get_uptime_s() + notice.deadline - self._state.get_time()
+            )
+            for area in areas:
+                self._replace_notification((notice.type, notice.key), notice.issued_time, notification, area)
+
+    def _replace_notification(
+        self, key: tuple[str, str], issued_time: float, notification: Notification, area: _Position
+    ) -> None:
         if notification.deadline < get_uptime_s():
             return
-        notification.progress = self._shard.get_progress(f"{action.kind} {action.warning_id} {issued_time}")
-        notifications = self._notifications.setdefault(message.key, {})
+        notification.progress = self._shard.get_progress(f"{key[0]} {key[1]} {issued_time}")
+        notifications = self._notifications.setdefault(key, {})
         if (previous := notifications.get(area)) is not None:
             if previous.progress is notification.progress:
                 return
@@ -194,6 +212,7 @@ class PushSender:
                 if now < notifications[area].deadline:
                     self._queue_notification(notifications[area], area, groups)
         if new_areas:
+            self._plan_notice(new_areas)
             for state in filter(self._is_recent, self._state.warnings):
                 self._plan_notifications(state, new_areas, is_resumed=True)
 

@@ -15,6 +15,8 @@ import { announceDismissals, announceSiren, isSirenElsewhere, listenToTabs, rais
 import * as view from "./view.js";
 import { findWarning, restoreWarning } from "./warnings.js";
 
+const NOTICE_ID = "notice";
+const NOTICE_LIFETIME_MS = 86_400_000;
 const TEST_SOUND_S = 1.5;
 const SIREN_END_TOLERANCE_S = 1;
 const COUNTDOWN_INTERVAL_MS = 100;
@@ -42,7 +44,7 @@ const state = {
   // An alarm that is restored by a reload stays silent until a tap or another alarm.
   isMuted: true,
   sirenEndTime: null,
-  explanations: new Map(),
+  explanations: new Map([[NOTICE_ID, loadValue("notice")]].filter(([, notice]) => notice)),
   renderTimer: null,
   commitTimer: null,
   pushTimer: null,
@@ -103,8 +105,12 @@ function renderPage() {
   view.renderPush(state.push, isPushEnabled());
   if (settings.ntfy) renderNtfy();
   view.renderTests(state.tests);
-  const cards = selectCards(state.warnings, context);
-  for (const [id, warnings] of Object.entries(cards)) view.renderWarnings(id, warnings, context);
+  for (const [id, warnings] of Object.entries(selectCards(state.warnings, context))) {
+    view.renderWarnings(id, warnings, context);
+  }
+  const notice = state.explanations.get(NOTICE_ID);
+  const networkTime = streams.find(({ heartbeat }) => heartbeat)?.heartbeat.time ?? Date.now() / 1000;
+  view.renderOrganizerNotice(1000 * networkTime < notice?.issued_time_ms + NOTICE_LIFETIME_MS ? notice : null);
   clearTimeout(state.renderTimer);
   state.renderTimer = setTimeout(renderPage, alarm ? COUNTDOWN_INTERVAL_MS : IDLE_INTERVAL_MS);
 }
@@ -177,6 +183,7 @@ function handleAlert(alert, delivery) {
 function handleExplanation(explanation) {
   const known = state.explanations.get(explanation.event_id);
   if (!(known?.issued_time_ms > explanation.issued_time_ms)) state.explanations.set(explanation.event_id, explanation);
+  if (explanation.event_id === NOTICE_ID) saveValue("notice", state.explanations.get(NOTICE_ID));
   recordExplanation(state.warnings, explanation);
   scheduleCommit();
 }

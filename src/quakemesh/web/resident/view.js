@@ -166,6 +166,12 @@ function createExplanation({ texts: translations, issued_time_ms: issuedTimeMs }
   return createElement("blockquote", {}, text, createElement("p", { className: "note" }, source));
 }
 
+export function renderOrganizerNotice(notice) {
+  if (!hasChanged("organizer-notice", notice)) return;
+  getElement("organizer-notice").hidden = !notice;
+  getElement("organizer-text").replaceChildren(notice ? createExplanation(notice) : "");
+}
+
 function describeShakingMap(map, position) {
   if (!map?.areas.length) {
     const key = !map ? "map_failed" : map.is_expected === false ? "map_none" : "map_unavailable";

@@ -1,0 +1,155 @@
+"""The built-in audio and relay outputs, with the real `aplay` and pipes in place of devices."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+import wave
+
+import numpy as np
+import pytest
+
+from quakemesh.errors import InputError
+from quakemesh.formats.toml_file import read_toml
+from quakemesh.gateway.texts import load_locales
+from quakemesh.node.siren import Siren
+from quakemesh.node.siren_config import SOUND_DIRECTORY, SirenConfig, list_languages
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.state import WarningState
+from support.fake_outputs import DEVICE_NAME, Pipe, write_alsa_config
+from support.virtual_siren import SCHOOL, Committee
+from support.waiting import cancel_task, wait_until
+
+pytestmark = pytest.mark.skipif(shutil.which("aplay") is None, reason="aplay is not installed")
+
+KINDS = ("alarm", "drill", "cancellation")
+
+
+def read_samples(name):
+    with wave.open(str(SOUND_DIRECTORY / f"{name}.wav")) as sound:
+        return sound.readframes(sound.getnframes())
+
+
+class School:
+    def __init__(self, directory):
+        self.audio, self.relay = Pipe(directory / "audio"), Pipe(directory / "relay")
+        self._directory, self._committee = directory, Committee()
+
+    async def start_siren(self, **fields):
+        defaults = {"audio_device": DEVICE_NAME, "relay_file": self.relay.path, "duration_s": 200}
+        self.siren = Siren(SirenConfig(**defaults | fields), self._directory)
+        self.task = asyncio.create_task(self.siren.run())
+        await self.siren.store.wait_until_loaded()
+        self.siren.set_station(SCHOOL)
+
+    def send_version(self, *arguments, **fields):
+        self._committee.now = get_uptime_s()
+        version = self._committee.issue_version(*arguments, **fields)
+        self.siren.handle_state(WarningState(version.alert.event_id, (version,)))
+
+    def list_played_sounds(self):
+        """Return the names of the files that were played whole, in the order of their first plays."""
+        content = self.audio.read_content()
+        names = [f"{kind}-{language}" for kind in KINDS for language in list_languages()]
+        offsets = {name: content.find(read_samples(name)) for name in names}
+        return sorted((name for name in names if offsets[name] >= 0), key=offsets.get)
+
+    async def wait_for_sound(self, name):
+        await wait_until(lambda: name in self.list_played_sounds())
+
+    async def read_final_relay_states(self):
+        await wait_until(lambda: self.siren.is_idle)
+        return [int(state) for state, _ in itertools.groupby(self.relay.read_content().split())]
+
+
+@pytest.fixture
+async def school(tmp_path, monkeypatch):
+    school = School(tmp_path)
+    for name, value in write_alsa_config(school.audio).items():
+        monkeypatch.setenv(name, value)
+    with contextlib.closing(school.audio), contextlib.closing(school.relay):
+        yield school
+        await cancel_task(school.task)
+
+
+@pytest.mark.parametrize(("is_drill", "kind"), [(False, "alarm"), (True, "drill")])
+async def test_each_language_is_spoken_while_the_relay_is_closed(school, is_drill, kind):
+    await school.start_siren(languages=("es", "en"), duration_s=0.1)
+    school.send_version(drill=is_drill)
+    assert await school.read_final_relay_states() == [1, 0]
+    assert school.list_played_sounds() == [f"{kind}-es", f"{kind}-en"]
+    assert school.siren.failure is None
+
+
+@pytest.mark.parametrize(("powers_amplifier", "expected_states"), [(False, [1, 0]), (True, [1, 0, 1, 0])])
+async def test_cancellation_stops_the_alarm_and_is_spoken(school, powers_amplifier, expected_states):
+    await school.start_siren(relay_powers_amplifier=powers_amplifier)
+    school.send_version()
+    await school.wait_for_sound("alarm-en")
+    school.send_version(status="cancelled")
+    assert await school.read_final_relay_states() == expected_states
+    assert school.list_played_sounds() == ["alarm-en", "cancellation-en"]
+
+
+async def test_quake_interrupts_a_drill_and_no_drill_interrupts_the_quake(school):
+    await school.start_siren()
+    school.send_version("drill", drill=True)
+    await school.wait_for_sound("drill-en")
+    school.send_version("quake")
+    await school.wait_for_sound("alarm-en")
+    assert school.relay.read_content().split() == [b"1", b"0", b"1"]
+    school.send_version("second", drill=True)
+    [run] = await wait_until(lambda: len(runs := school.siren._driver.runs) == 1 and runs)
+    assert run.request.warning_id == "quake" and run.process.poll() is None
+    await cancel_task(school.task)
+    assert school.relay.read_content().split() == [b"1", b"0", b"1", b"0"]
+
+
+async def test_late_cancellation_of_a_drill_is_not_spoken_after_a_real_alarm(school, monkeypatch):
+    await school.start_siren(duration_s=0.1)
+    for event_id, is_drill in [("drill", True), ("quake", False)]:
+        school.send_version(event_id, drill=is_drill)
+        await wait_until(lambda: school.siren.is_idle)
+    school.send_version("drill", status="cancelled")
+    assert not school.siren.is_idle
+    monkeypatch.setattr("quakemesh.node.siren_driver.get_uptime_s", lambda: get_uptime_s() + 301)
+    assert await school.read_final_relay_states() == [1, 0, 1, 0]
+    assert school.list_played_sounds() == ["drill-en", "alarm-en"]
+
+
+async def test_failure_of_one_output_is_reported_and_leaves_the_other_working(school):
+    await school.start_siren(audio_device="absent", duration_s=0.1)
+    school.send_version()
+    assert await school.read_final_relay_states() == [1, 0]
+    assert school.siren.failure == "exited with code 1"
+    await cancel_task(school.task)
+    await school.start_siren(duration_s=0.1)
+    school.relay.path.unlink()
+    await school.siren.run_test()
+    assert (school.list_played_sounds(), school.siren.failure) == (["drill-en"], "exited with code 1")
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("alarm_intensity = 5", "expected either audio_device"),
+        ('audio_device = "fake"\ncommand = ["true"]', "expected either audio_device"),
+        ('audio_device = "fake"\nlanguages = ["fr"]', "expected some of en, es"),
+        ('audio_device = "fake"\ntimeout_s = 20', "more than duration_s"),
+        ('relay_file = "absent"', "absent does not exist"),
+    ],
+)
+def test_invalid_table_is_refused_at_the_start(tmp_path, text, message):
+    (path := tmp_path / "siren.toml").write_text(text)
+    with pytest.raises(InputError, match=message):
+        Siren(read_toml(path, SirenConfig), tmp_path)
+
+
+def test_each_language_of_the_page_has_three_sounds_that_differ_from_the_start():
+    assert list_languages() == sorted(load_locales())
+    for language in list_languages():
+        starts = [
+            np.frombuffer(read_samples(f"{kind}-{language}")[:3200], np.uint8) - 128.0 for kind in KINDS
+        ]
+        assert all(np.abs(start[:160]).max() > 100 for start in starts)
+        assert np.abs(np.corrcoef(starts) - np.eye(3)).max() < 0.3
