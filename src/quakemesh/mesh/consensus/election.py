@@ -146,7 +146,7 @@ class Election:
         age_s_max = _URGENT_ANSWER_AGE_S_MAX if is_quake_waiting else LEADER_TIMEOUT_S
         members = self._routes.get_committee_route().find_responders(age_s_max)
         if members is None or (
-            is_quake_waiting and current and len(set(members) & set(current.members)) > current.majority
+            is_quake_possible and current and len(set(members) & set(current.members)) > current.majority
         ):
             return current
         return Epoch(regular.number, tuple(members), True) if len(members) >= QUORUM_NODE_COUNT else None
