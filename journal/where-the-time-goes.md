@@ -268,3 +268,6 @@ has had a reconnect storm, small quakes, buses or the `disaster` scenario with t
 
 A rehearsal at a tenth of the size comes first, with the same load per core: 3,800 nodes on 40 cores, and 262,500 subscribers on 8 gateway cores. Two of its four gateway hosts have two more
 cores, which the gateways cannot use (`taskset`), so that the tunnels can run there. That compares both kinds of host in one run. The whole city runs once the rehearsal leaves only the question of density.
+
+The rehearsals left the question of density, and set the cluster's size. At 95 nodes a core, the two slowest of ten hosts were saturated and had all the late warnings, so the city gets 63 a core (600 cores).
+Each of the 64 gateway cores gets its own host, with a second core for the tunnel. The subscribers' hosts were saturated with 2 cores and not with 3, so they get 192.
