@@ -70,6 +70,9 @@ are alarmed by later versions. The same queue in virtual time gives p99s within 
 Nobody was alarmed after the estimated S arrival under any order. The two other orders gain about 40 ms at most, by delaying people with less
 time. What remains is the pass itself, which only more writes per second shorten.
 
+With signed alarm areas, a first stream is written 1.25 times for each large quake, because a wider version rewrites the areas on its edge. Ranking last those in which it alarms under half of the tiles gave
+p50 / p99 0.26 / 0.53 s for 0.28 / 0.55 (virtual time, five quakes). That was not worth giving up the order of S arrival.
+
 ## TLS
 
 1. `create_server(ssl=...)` failed the slow-reader test: a stalled reader later got 115 of 200 versions, because

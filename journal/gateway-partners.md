@@ -19,8 +19,10 @@ Each domain's list of URLs divides the interval from 0 to 1, and a page uses the
 | How is a single death noticed? | Partners | Watching all 248 gateways costs 248 echoes a version, and splits the backups into batches of one (calculated). |
 | Which gateways are partners? | `page.gateway_url` | Learning them from the backups' requests needs no setting, but lets any client choose what is watched. |
 | A backup's heartbeats | Every 30 s while the partner delivers | The first stream's 10 s cannot grow: a page says "Ready" only within 13 s of a heartbeat. |
-| The order of a live partner's backups | Reversed | In the same order, they repeat what a slow partner has already sent. Reversed, a partner of half the speed finishes after 1.33 passes instead of 2 (calculated, not measured). |
+| The order of a live partner's backups | Reversed | In the same order, they repeat what a slow partner has already sent. With one of four gateways at a third of its share of the core, the p99 was 1.13 to 1.35 s, and reversed 0.72 to 1.01 s (one run of four quakes each). |
 | Reconnecting, while the other stream delivers | After 5 to 30 s | Trying the same gateway first spares the survivors too, but still sends a burst. |
+
+In the next rehearsal, with the delayed reconnection and a third core for each host of simulated pages, the hosts' p99 after a domain's death was 1.0 to 2.6 s. The live gateways retransmitted under 2%.
 
 It has costs. A dead gateway's pages move to its partners, not to all gateways. A page whose first stream alone fails has a backup's priority for up to 30 s, and can say "Connecting" meanwhile.
 One whose first stream is broken without its knowledge is served in the reversed order.
@@ -35,6 +37,7 @@ The rest of the city's time was work that competed with the handshakes:
 | The watch no longer tries another gateway every second while the network cannot warn | 24 handshakes a second on each host, of 11 ms for both ends, since the system's TLS client prefers P-384 |
 | A simulated backup no longer takes its first stream for down while that waits for its turn | Probably most of a host's 42,000 surplus connections, for 131,000 streams |
 | Fewer heartbeats | 4,350 writes a second and core instead of 6,560 |
+| Writing heartbeats every 0.5 s instead of 0.1 s (not kept: it delays notices, for 2% of a core) | 15.5 and 22.7 µs each, against 18.8 and 27.2 side by side |
 | [No probes](gateway-pacing.md) | Not measured by itself |
 | Together, in a rehearsal on separate machines, which also gave the tunnels their own cores | 200 s for a core's 65,600 streams, with no surplus connection |
 | Shared TLS buffers | 0.85 and 1.04 ms a handshake, against 0.93 and 1.13 in alternating runs |

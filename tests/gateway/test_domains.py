@@ -84,6 +84,16 @@ async def test_partner_is_down_while_it_does_not_deliver(network, start_gateway,
     assert time.time() < delivery.certificate.alert.expiry_time, "only the expiry has ended the suspicion"
 
 
+async def test_partner_that_cannot_warn_is_not_down_while_this_gateway_cannot_either(start_gateway):
+    (east,), (west,) = (await start_domains(start_gateway, east=1, west=1)).values()
+    await west.stop()
+    await wait_for_down_urls(east, [west])
+    east.can_warn = west.can_warn = False
+    await west.start()
+    await wait_for_down_urls(east, [])
+    assert not (await read_health(west))["can_warn"]
+
+
 async def test_single_gateway_is_down_for_its_partners_only(start_gateway):
     east, west = (await start_domains(start_gateway, east=2, west=4)).values()
     await wait_for_down_urls(east[0], [])
@@ -177,6 +187,26 @@ async def test_drained_gateway_stops_only_after_a_live_alert(network, gateway, m
     assert health["is_draining"] and not gateway.has_stopped
     gateway.publish(network.issue_alert(status="cancelled"))
     await wait_until(lambda: gateway.has_stopped)
+
+
+async def test_simulated_page_puts_its_reconnection_off_until_both_streams_are_lost(
+    start_gateway, monkeypatch, exit_stack
+):
+    monkeypatch.setattr(page_streams, "_TIMER_INTERVAL_S", 0.01)
+    for name in ("_STANDBY_DELAY_S_MIN", "_STANDBY_DELAY_S_MAX"):
+        monkeypatch.setattr(page_streams, name, 3600.0)
+    gateways = [items[0] for items in (await start_domains(start_gateway, a=1, b=1, c=1, d=1)).values()]
+    ranking = [Gateway(("127.0.0.1", item.config.port), item.url, item.url) for item in gateways]
+    streams = page_streams.PageStreams(uses_tls=False)
+    streams.add_page(ranking, Area.from_position(LATITUDE, LONGITUDE), lambda: print)
+    exit_stack.push_async_callback(cancel_task, asyncio.create_task(streams.run()))
+    await wait_until(lambda: streams.open_count == 2)
+    first = streams._streams[0]
+    await gateways[0].stop()
+    await wait_until(lambda: streams.open_count == 1)
+    assert first.lost_connection is not None and first.due_time > time.time() + 3000
+    await gateways[1].stop()
+    await wait_until(lambda: streams.open_count == 2 and set(first.page.choice.current) == set(ranking[2:]))
 
 
 async def test_simulated_pages_leave_drained_and_stopped_gateways(
