@@ -2,19 +2,12 @@
 
 from collections.abc import Callable, Iterable
 
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.announcements import announce_entry
 from quakemesh.mesh.dissemination.deliverer import Deliverer
-from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.dissemination.trust_notices import TrustNotices
-from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
-from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.roles.routing import Routes
-from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Announcement, Role, TrustNotice
 
 _PROBE_AGE_S_MAX = 0.1
@@ -25,39 +18,25 @@ _OFFER_INTERVAL_S = 1.0
 _OFFER_COUNT = 6
 
 
-class EmergencyTrust:
+class EmergencyTrust(NodePart):
     def __init__(
         self,
-        member: LocalMember,
-        scheduler: Scheduler,
-        channel: Channel,
-        detector: FailureDetector,
-        probes: ProbeScheduler,
-        quorum: QuorumMonitor,
-        events: EventTable,
+        context: NodeContext,
         deliverer: Deliverer,
         repair: Repair,
-        routes: Routes,
         on_events_changed: Callable[[], None],
     ) -> None:
-        self._member = member
-        self._clock = scheduler.clock
-        self._add_jitter = scheduler.add_jitter
-        self._channel = channel
-        self._detector = detector
-        self._probes = probes
-        self._quorum = quorum
-        self._events = events
+        super().__init__(context)
+        self._add_jitter = self._scheduler.add_jitter
         self._deliverer = deliverer
         self._repair = repair
-        self._routes = routes
         self._on_events_changed = on_events_changed
         self._exchange_count = 0
-        self._exchange_timer = scheduler.create_timer(self._exchange_with_committee)
-        self._review_timer = scheduler.create_timer(self._review_relayed_entries)
-        self._consult_timer = scheduler.create_timer(self._consult_for_unconfirmed_entries)
-        self._notices = TrustNotices(member, scheduler.clock, channel, detector, routes)
-        self._offer_timer = scheduler.create_timer(self._offer_to_absent_member)
+        self._exchange_timer = self._scheduler.create_timer(self._exchange_with_committee)
+        self._review_timer = self._scheduler.create_timer(self._review_relayed_entries)
+        self._consult_timer = self._scheduler.create_timer(self._consult_for_unconfirmed_entries)
+        self._notices = TrustNotices(context)
+        self._offer_timer = self._scheduler.create_timer(self._offer_to_absent_member)
         self._remaining_offer_count = 0
         deliverer.on_trusted = self._handle_trusted_entry
 

@@ -59,19 +59,7 @@ class Gossip(NodePart):
         self._repair = Repair(context)
         self._deadlines = Deadlines(context, self._repair, clock_monitor, on_events_changed)
         self._channel.stamp_announcement = self._deadlines.stamp_announcement
-        self._emergency_trust = EmergencyTrust(
-            self._member,
-            self._scheduler,
-            self._channel,
-            self._detector,
-            self._probes,
-            self._quorum,
-            self._events,
-            self._deliverer,
-            self._repair,
-            self._routes,
-            on_events_changed,
-        )
+        self._emergency_trust = EmergencyTrust(context, self._deliverer, self._repair, on_events_changed)
         self._archive_server = ArchiveServer(self._member, self._scheduler, self._channel, self._events)
         self._archive_reader = ArchiveReader(
             self._member, self._scheduler, self._channel, self._health, self._events

@@ -9,13 +9,9 @@ from typing import Any
 
 from cachetools import TTLCache
 
-from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.table_entry import TableEntry
-from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.route import Route
-from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.alerts import has_regular_majority
 from quakemesh.protocol.messages import Role, TrustNotice
 from quakemesh.protocol.topology import REPLICA_COUNT
@@ -25,15 +21,9 @@ _SENDER_COUNT_MAX = 64
 _EVENT_COUNT_MAX = 4
 
 
-class TrustNotices:
-    def __init__(
-        self, member: LocalMember, clock: Clock, channel: Channel, detector: FailureDetector, routes: Routes
-    ) -> None:
-        self._member = member
-        self._clock = clock
-        self._channel = channel
-        self._detector = detector
-        self._routes = routes
+class TrustNotices(NodePart):
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context)
         # Keyed by sender first, so that one sender displaces no notices of the others.
         self._received: TTLCache[int, TTLCache[str, None]] = self._create_table(_SENDER_COUNT_MAX)
         self._sent: TTLCache[tuple[str, Role], None] = self._create_table(2 * _EVENT_COUNT_MAX)
