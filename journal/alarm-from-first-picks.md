@@ -1,5 +1,7 @@
 # Alarming from the first picks
 
+[A later change](alarm-model.md) multiplies the onset level by a fitted factor, and replaced the commands that fitted and ablated this rule.
+
 ## Problem
 
 With [the first rule from observed shaking](alarm-from-shaking.md), the whole city's sounding version took 2.11 s at the median, and replay 1.17 s. That rule also seemed

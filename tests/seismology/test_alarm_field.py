@@ -244,8 +244,8 @@ def test_stolen_keys_gain_at_most_the_largest_factor_whatever_the_model_returns(
 
 @pytest.mark.parametrize(("frequency_hz", "is_wide"), [(4.0, True), (14.0, False)])
 def test_low_frequency_p_wave_forecasts_a_wide_alarm_before_it_is_strong(frequency_hz, is_wide):
-    field = build_field(draw_stations(480, 3.4))
-    for node in range(480):
+    field = build_field(draw_stations(90, 3.4))
+    for node in range(90):
         field.add_observation(
             Observation(node, ORIGIN_TIME, 0.1, 0.9, 0.5, 0.1, frequency_hz, 0.05, level=0.1)
         )
@@ -256,3 +256,13 @@ def test_low_frequency_p_wave_forecasts_a_wide_alarm_before_it_is_strong(frequen
 def test_only_lasting_shaking_forecasts_more_than_its_measured_level(recent_share, expected_level):
     add_shaking(field := build_field(draw_stations(30, 2.0)), range(30), 0.44, recent_share=recent_share)
     assert find_highest_level(field, 1.1) == pytest.approx(expected_level)
+
+
+def test_dense_neighborhood_forecasts_less_from_the_same_picks(monkeypatch):
+    model = Mock(compute_log_odds=lambda features: np.zeros((len(features), 1)))
+    monkeypatch.setattr(alarm_field, "load_model", lambda _: model)
+    levels = []
+    for node_count in (90, 480):
+        add_onsets(field := build_field(draw_stations(node_count, 1.5)), range(node_count), 0.5)
+        levels.append(find_highest_level(field, 0.6))
+    assert levels[1] < 0.6 * levels[0]

@@ -71,6 +71,8 @@ _HIGH_FREQUENCY_AMPLITUDE_M_S2 = 0.4
 _EVIDENCE_LEVEL_MIN = 0.04
 _EVIDENCE_COUNT_MAX = 256
 _CACHED_AREA_COUNT = 4
+# A city alarms on the highest of about 1,000 forecasts, and the fit records only 40 of them.
+_DENSE_SITE_COUNTS, _DENSE_GAIN = (96, 300), 0.5
 
 
 class Selection(NamedTuple):
@@ -112,6 +114,7 @@ class ShakingField:
         points = np.append(self._points, np.nan)[self._neighborhoods]
         self._centers = np.nanmean(points, axis=1)
         self._radii_km = np.nanmax(np.abs(points - self._centers[:, None]), axis=1)
+        self._forecast_gains = np.interp([len(row) for row in rows], _DENSE_SITE_COUNTS, (1.0, _DENSE_GAIN))
         self._anchors = self._points[self._neighborhoods[:, 0]]
         self._unalarmed_anchors: LRUCache[AlarmArea, BoolArray] = LRUCache(_CACHED_AREA_COUNT)
         self._observations: OrderedDict[tuple[int, float], Observation] = OrderedDict()
@@ -200,7 +203,9 @@ class ShakingField:
         site_levels = base_levels, has_pick * self._sites.measured_level
         selections = self.select_first_picks(rows, is_live, now), self.select_strongest(rows, is_live, now)
         inputs, measured_levels = self.reduce_selections(rows, *selections, now)
-        levels = np.array([forecast_onset_levels(inputs, self._model), measured_levels])
+        levels = np.array(
+            [self._forecast_gains[rows] * forecast_onset_levels(inputs, self._model), measured_levels]
+        )
         best_indexes, best_levels, anchors = levels.argmax(axis=0), levels.max(axis=0), self._anchors[rows]
         priorities = best_levels.clip(max=LEVEL_MAX) * (best_levels >= level_min)
         is_highest, is_candidate = np.arange(len(rows)) == best_levels.argmax(), priorities > 0

@@ -1,0 +1,95 @@
+# A fitted factor for the first picks
+
+## Problem
+
+[The previous rule](alarm-from-first-picks.md) reduced a neighborhood's first picks to one order statistic of a power law. Among 38,000 nodes it decided after 1.10 s at the median, and needlessly
+alarmed 8.1% of the residents for M3.5 to M5. Thunder could widen an alarm in 118 of 576 adversarial cases, and real records among 1,000 nodes alarmed 0.4 s later than in release 07bd3b8.
+
+## Design
+
+[The manual](../docs/alarm.md) has the rule. Four things changed:
+
+1. The order statistic is multiplied by a factor of at most 15, which four networks of 12 hidden units give from 11 statistics of the same picks.
+2. A measured level gets its gain of 1.38 only once the shaking lasts.
+3. The source's lower magnitude is 0.35 σ below the estimate up to 100 nodes, 0.5 σ at 1,000 and 1.2 σ at 38,000. It had been 0.35 σ everywhere.
+4. In a dense neighborhood, the forecast counts half. That value is not fitted: see below.
+
+```sh
+./run python -m benchmarks.alarms fit --size 30:61 --size 1000:61 --size 8000:31:3 --size 38000:31-61 --cache cases
+```
+
+That is 3,777 quakes, 702 small ones again with ten stolen keys, and 2,318 noise sources. The fit takes 70 s on 4 cores, and recording the cases about an hour. The loss is the cost of the alarms, with a smoothed
+threshold. Like the mesh, the recording drops the updates that change only a level and are not urgent. The committed weights came from stored picks of these cases. Their source estimates are from two earlier
+versions of the detector, so a new run will differ slightly. The cases of 38,000 nodes last 5 s and have no source.
+
+## Options
+
+These are three-fold cross-validations on the training cases, of prototypes. Each group of rows shares its cases and its cost, which is a mean delay in seconds plus penalties. A difference below 0.05 s is noise.
+
+| Model | Cost, s | Conclusion |
+|---|--:|---|
+| The previous rule | 1.56 | |
+| A network on six order statistics | 1.76 | Worse without the source |
+| With medians, shares and the radius: 15 features | 1.52 | |
+| With the picks' age, spread and density | 1.51 | No gain, and the age would depend on the transport |
+| With the true depth and distance as well | 1.41 | The most that the detector's location could add. Not built. |
+| **The previous rule** | 1.87 | Other cases and costs from here on |
+| The network gives the level itself | 1.77 | |
+| It gives a factor of at most 8; 30 | 1.69; 1.72 | |
+| **A factor of at most 15, from 11 features** | **1.64** | Chosen. It also has a bound. |
+| That, without the non-urgent level updates, on more cases | 1.66 | So no further report is needed |
+| Only where two thirds of the picks have a level | 1.70 | Slower in pilots and for outside quakes |
+| Also with a gain of 0.7 for brief shaking | 1.74 | Late alarms of M3.5 to M5 in the city rose from 1.8 to 4.4%, so that gain is 1 |
+| Also without the growth since the trigger | 1.79 | |
+
+- **Needless alarms resist.** A cost five times as high took M3.5 to M5 among 1,000 nodes only from 13.5 to 6.9%. The rest are quakes of M4.0 to M4.7 whose first second looks like an M6's.
+  Without any forecast from the first picks, the city has 1.8%, and a median of 2.0 s. No fit had both the goal of 3% and a median under 1.1 s.
+- **A velocity or displacement feature** was not tried. The simulated ruptures have their final corner frequency from the first sample, so it would fit an artifact.
+- **Deleting the source** is wrong in small networks: late alarms of real records rose from 2.1 to 14.5% in a pilot, and from 1.0 to 5.8% among 1,000 nodes. Raising its pivot magnitude instead of its σ
+  did as well, but alarmed an exactly known M4.0 as an M3.7.
+- **More early reports.** Nodes that picked up to 0.25 s after the first alert's evidence also sent their first updates at once. Three quakes among 38,000 nodes gained at most 0.01 s, and one sent 86% more reports.
+  Among 1,000 nodes, 0.5 s gained nothing in 12 quakes. Not adopted.
+- **One consensus round instead of two** cannot gain much in virtual time. From an associator's report to the certificate, the median resident waited 0.03 to 0.10 s. Not built.
+
+### Stolen keys
+
+The first fit ignored them. Ten keys among 21 picks move a median to the extreme of the honest ones, and the networks then returned their largest factor. The table has the share of 216 test quakes under M3.5 in which a pilot's
+level reached 0.5 m/s², for three fixed forged records.
+
+| | No stolen key | Ten |
+|---|--:|--:|
+| The previous rule | 2% | 19% |
+| The first fit | 2% | 48 to 56% |
+| **With forged picks among the training cases** | 2% | 13 to 18% |
+
+That cost 0.05 s in the city. Records that are optimized against the weights were not tried. Only the factor's limit bounds those.
+
+## Each ingredient
+
+From `benchmarks.alarms ablate`, which cross-validates on the training cases. This run preceded the forged cases and the last costs, and had 0.85 σ at every size. Times have steps of 0.05 s.
+Its folds share the real events, so it flatters those.
+
+| Without | 38,000: M6+ p50; impulsive; real | M3.5 to M5: needless | 1,000: M6+; impulsive; real | Needless | 30: M6+; real, late |
+|---|---|--:|---|--:|---|
+| Nothing | 1.00; 0.55; 0.80 | 5.2% | 0.95; 0.70; 0.85 | 5.6% | 0.84; 5.9% |
+| The factor | 1.05; 0.90; 1.05 | 5.2% | 1.25; 1.05; 1.14 | 5.0% | 1.00; 12.4% |
+| The first picks | 2.00; 1.35; 1.70 | 1.8% | 1.80; 1.35; 1.24 | 2.8% | 1.20; 15.2% |
+| The source | | | 1.00; 0.70; 0.90 | 5.2% | 0.85; 14.5% |
+| Its further σ | | | 0.95; 0.70; 0.84 | 7.4% | 0.81; 2.1% |
+| Its limit by support | | | 0.95; 0.70; 0.85 | 5.7% | 0.84; 5.7% |
+
+Among 38,000 nodes, the further σ was judged on 8 earlier test quakes of M3.5 to M5. The source alone needlessly alarmed 6.5% there with 0.35 σ, 1.9% with 1 σ and 0.6% with 1.4 σ.
+
+**Noise** (`benchmarks.alarms noise`, 240 seeds), before → after. The second change does most of this: in a sample of 21 such cases of thunder and booms, all had a measured level above the threshold.
+
+| Noise | Cases | Would widen a simultaneous quake | A quake of the last 150 s | Starts an event |
+|---|--:|--:|--:|--:|
+| Buses and construction | 1,344 | 21 → 7 | 6 → 6 | 0 |
+| Thunder and sonic booms | 576 | 118 → 67 | 25 → **26** | 0 |
+| Power faults, sirens, trains and coincidences | 1,344 | 102 → 61 | 12 → **13** | 0 |
+
+These ran before the gain for dense neighborhoods, which only lowers forecasts. The detector and its cases also changed between the two runs.
+
+## Results
+
+See [performance](../docs/performance.md#the-decision).
