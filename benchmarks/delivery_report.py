@@ -54,6 +54,7 @@ _DELIVER_PUSH = """async (data) => {
   };
   const event = new PushEvent("push", { data });
   await new Promise((waitUntil) => dispatchEvent(Object.assign(event, { waitUntil })));
+  dispatchEvent(Object.assign(new Event("notificationclose"), { waitUntil() {} }));
   return soundTime;
 }"""
 

@@ -7,6 +7,7 @@ No recording or other upload reaches the map.
 
 import functools
 import random
+from collections import defaultdict
 from collections.abc import Callable
 
 import numpy as np
@@ -36,10 +37,17 @@ _DELAYS_S = (5, 10, 20, 30)
 
 
 def _run_mesh(
-    cluster: VirtualCluster, on_second: Callable[[Solution, dict[int, PeakReport], float], None]
+    cluster: VirtualCluster, on_step: Callable[[Solution, dict[int, PeakReport], float], None]
 ) -> None:
-    """Each node collects as `PeakUploader` does, and its upload arrives unless it is cut off."""
-    network, reports, tables = cluster.network, {}, dict[object, tuple[float, DistrictPeaks]]()
+    """Each node collects as `PeakUploader` does, and its upload arrives unless it is cut off.
+
+    `on_step` gets the largest event's.
+    """
+    network, reports, tables = (
+        cluster.network,
+        defaultdict[str, dict[int, PeakReport]](dict),
+        dict[object, tuple[float, DistrictPeaks]](),
+    )
 
     def collect_peaks(index: int) -> None:
         network.schedule_call(network.now + REPORT_INTERVAL_S, functools.partial(collect_peaks, index))
@@ -47,11 +55,11 @@ def _run_mesh(
             return
         peaks = tables[node][1]
         for certificate in node.list_trusted_certificates():
-            peaks.add_alert("quake", certificate.alert)
+            peaks.add_alert(certificate.alert.event_id, certificate.alert)
         peaks.add_records(node.list_district_records(), START_TIME + network.now)
         if not network.offline_counts[index]:
             for report in peaks.list_due_reports():
-                reports[index] = report
+                reports[report.event_id][index] = report
 
     for index in range(cluster.plan.node_count):
         network.schedule_call(
@@ -63,8 +71,13 @@ def _run_mesh(
             if node not in tables and node.list_trusted_certificates():
                 tables[node] = (time_s + HOLD_S, DistrictPeaks())
         if (gateway := cluster.hosts[-1].node) and (certificates := gateway.list_trusted_certificates()):
-            solution = max(certificates, key=lambda item: item.alert.issued_time).alert.solution
-            on_second(solution, reports, START_TIME + time_s)
+            latest = {
+                item.alert.event_id: item.alert
+                for item in sorted(certificates, key=lambda item: item.alert.version)
+            }
+            alert = max(latest.values(), key=lambda item: item.solution.magnitude)
+            on_step(alert.solution, reports[alert.event_id], START_TIME + time_s)
+    print(f"events: {', '.join(f'M{item.solution.magnitude:.1f}' for item in latest.values())}")
 
 
 def _describe_errors(errors: FloatArray) -> str:
@@ -90,7 +103,9 @@ def measure_map(
     _, s_times = plan.world.compute_shaking(0)
     motions = (plan.world.iterate_ground_motion(0, index, 0.0) for index in range(node_count))
     true_peaks = np.array([max(np.abs(rows).max() for _, rows in motion) for motion in motions])
-    for index, outputs in enumerate(map_indexes(functools.partial(compute_picker_outputs, plan), node_count)):
+    for index, outputs in enumerate(
+        map_indexes(functools.partial(compute_picker_outputs, plan, shaking_s=_DURATION_S), node_count)
+    ):
         cluster.schedule_picker_outputs(index, outputs)
     stations, maps = cluster.roster.stations, {}
     strongest = np.argsort(-true_peaks)[: round(fails_strongest * failed_share * node_count)]
@@ -101,15 +116,17 @@ def measure_map(
 
     def add_map(solution: Solution, reports: dict[int, PeakReport], now: float) -> None:
         sites = reduce_to_sites(
-            merge_reports(cluster.roster, stations, solution, [*reports.items()], now), stations
+            merge_reports(cluster.roster, stations, solution, [*reports.items()], {}, now), stations
         )
         maps[now - START_TIME] = solution, sites, build_grid(solution, sites, *positions)
 
     _run_mesh(cluster, add_map)
     times_s, (solution, sites, grid) = np.array(list(maps)), maps[max(maps)]
     site_indexes, cells = stations.site_index[:node_count], grid.find_cells(*positions)
+    end_time = START_TIME + _DURATION_S
     has_failed = np.isin(
-        plan.member_ids[:node_count], [outage.member_id for outage in cluster.history.outages]
+        plan.member_ids[:node_count],
+        [outage.member_id for outage in cluster.history.outages if outage.end_time == end_time],
     )
     used_cells = np.unique(cells)
     truth = compute_intensity([np.median(true_peaks[cells == cell]) for cell in used_cells])

@@ -25,7 +25,8 @@ Date.now = () => getTime() + 3_600_000;
 """
 DELIVER_PUSH = """(data) =>
   new Promise((waitUntil) => dispatchEvent(Object.assign(new PushEvent("push", { data }), { waitUntil })))"""
-CLOSE_NOTIFICATION = """dispatchEvent(Object.assign(new Event("notificationclose"), { waitUntil() {} }))"""
+DISPATCH_EVENT = """(type) =>
+  dispatchEvent(Object.assign(new Event(type), { tag: "push-receipts", waitUntil() {} }))"""
 
 
 @pytest.fixture(autouse=True)
@@ -132,8 +133,13 @@ async def test_page_is_sampled_with_its_gateways_weight(
     assert (entry["receipt"] and entry["receipt"]["weight"]) == (4 if is_sampled else None)
 
 
-@pytest.mark.parametrize(("age_s", "field"), [(-600, "sounded_count"), (45, "missed_count")])
-async def test_push_from_two_gateways_gives_one_receipt(page, network, catalog, start_gateway, age_s, field):
+@pytest.mark.parametrize(
+    ("age_s", "field", "event_type"),
+    [(-600, "sounded_count", "sync"), (45, "missed_count", "notificationclose")],
+)
+async def test_push_from_two_gateways_gives_one_receipt(
+    page, network, catalog, start_gateway, age_s, field, event_type
+):
     gateway = await start_gateway(catalog_url=catalog.url)
     await set_up_page(page, gateway.url)
     await page.evaluate("navigator.serviceWorker.ready")
@@ -144,7 +150,7 @@ async def test_push_from_two_gateways_gives_one_receipt(page, network, catalog, 
         await worker.evaluate(
             DELIVER_PUSH, build_push_notification(delivery, "sound").payloads["en"].decode()
         )
-    await worker.evaluate(CLOSE_NOTIFICATION)
+    await worker.evaluate(DISPATCH_EVENT, event_type)
     report = await wait_for_report(catalog, "push")
     assert report[field] == report["receipt_count"] == 1
 

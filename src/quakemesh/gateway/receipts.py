@@ -18,20 +18,24 @@ RECEIPT_DELAY_S = 35.0
 """A device sends its receipt after one to three times this delay, when the alert has expired."""
 
 _BATCH_SIZE_MAX = 100
+_HEADERS = {"Access-Control-Allow-Origin": "*", "Cache-Control": "no-store"}
 
 
 def add_receipt_routes(application: web.Application, config: GatewayConfig, state: FeedState) -> None:
     def require_idle() -> None:
         if state.has_live_alert():
-            raise web.HTTPServiceUnavailable(text="an alert is live; send the receipt later")
+            raise web.HTTPServiceUnavailable(
+                text="an alert is live; send the receipt later", headers=_HEADERS
+            )
 
     async def get_time(_request: web.Request) -> web.Response:
         """A device converts its own clock with this time, so only a confirmed one is given."""
         require_idle()
         if not state.can_warn:
-            raise web.HTTPServiceUnavailable(text="the gateway cannot warn, and its time may be wrong")
-        headers = {"Access-Control-Allow-Origin": "*", "Cache-Control": "no-store"}
-        return web.json_response({"time": round(state.get_time(), 3)}, headers=headers)
+            raise web.HTTPServiceUnavailable(
+                text="the gateway cannot warn, and its time may be wrong", headers=_HEADERS
+            )
+        return web.json_response({"time": round(state.get_time(), 3)}, headers=_HEADERS)
 
     async def post_receipts(request: web.Request) -> web.Response:
         require_idle()

@@ -28,6 +28,8 @@ class ReceiptIntake:
         except (ValueError, msgspec.DecodeError, RecursionError) as error:
             raise web.HTTPBadRequest(text=f"invalid receipts: {error}", headers=_HEADERS) from error
         if (unknown_ids := await self._batcher.add_items(receipts, BATCH_INTERVAL_S)) is None:
-            raise web.HTTPServiceUnavailable(text="the receipts are not stored; send them again later")
+            raise web.HTTPServiceUnavailable(
+                text="the receipts are not stored; send them again later", headers=_HEADERS
+            )
         response = ReceiptResponse(unknown_ids & {receipt.event_id for receipt in receipts})
         return web.json_response(body=msgspec.json.encode(response), headers=_HEADERS)

@@ -1,6 +1,6 @@
 """Merges the associators' peak reports and the recordings into one peak for each site."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -29,7 +29,8 @@ from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Soluti
 
 _S_TIME_ERROR_S = 1.0
 _S_RISE_S = 2.0
-_UPDATE_GAP_S_MAX = float(max(np.diff(DECAY_UPDATE_DURATIONS_S))) + 5.0
+_UPDATE_INTERVAL_S_MAX = float(max(np.diff(DECAY_UPDATE_DURATIONS_S))) + 1.0
+_UPDATE_DELAY_S_MAX = 4.0
 _REPORT_DELAY_S_MAX = 20.0
 """A district whose associators have not reported for this long has lost them."""
 
@@ -68,14 +69,14 @@ def select_site_peaks(connection: sa.Connection, roster: Roster, event: Event, n
     stations, event_ids = merge_stations(event_roster, roster), (event.event_id, *event.linked_event_ids)
     rows = connection.execute(sa.select(peak_reports).where(peak_reports.c.event_id.in_(event_ids)))
     reports = [(row.node_index, msgspec.msgpack.decode(row.report, type=PeakReport)) for row in rows]
-    peaks = merge_reports(event_roster, stations, event.solution, reports, now)
+    is_later = nodes.c.contact_time_ms > round(1000 * event.solution.origin_time)
+    contacts = connection.execute(sa.select(nodes.c.node_index, nodes.c.contact_time_ms).where(is_later))
+    peaks = merge_reports(event_roster, stations, event.solution, reports, dict(contacts.all()), now)
     recorded = {
         index: peak for index, peak in select_peaks(connection, event).items() if index < len(peaks.peak)
     }
     peaks.peak[list(recorded)] = list(recorded.values())
     peaks.is_measured[list(recorded)], peaks.silence_time[list(recorded)] = True, np.nan
-    if np.isfinite(peaks.silence_time).any():
-        _clear_returned_nodes(connection, peaks)
     excluded = [*event_roster.quarantined_indexes.tolist(), *roster.quarantined_indexes.tolist()]
     excluded += select_quarantined_nodes(event_roster, roster, set(np.flatnonzero(peaks.peak).tolist()))
     peaks.peak[[index for index in excluded if index < len(peaks.peak)]] = 0.0
@@ -87,6 +88,7 @@ def merge_reports(
     stations: StationTable,
     solution: Solution,
     reports: Sequence[tuple[int, PeakReport]],
+    contact_times_ms: Mapping[int, int],
     now: float,
 ) -> SitePeaks:
     """Return a row for each node, whose peak can be 0. A report counts only in its sender's district."""
@@ -112,7 +114,8 @@ def merge_reports(
     s_times = solution.origin_time + np.hypot(distances_km, solution.depth_km) / S_VELOCITY_KM_S
     has_ended = (states == PeakState.ENDED) & (end_times > s_times - _S_TIME_ERROR_S)
     # A P wave's coda can end before the S wave, whose first update is then due.
-    is_lost = ~has_ended & (report_times > np.maximum(end_times, s_times) + _UPDATE_GAP_S_MAX)
+    due_times = np.maximum(end_times, s_times) + _UPDATE_INTERVAL_S_MAX
+    is_lost = ~has_ended & (report_times > due_times + _UPDATE_DELAY_S_MAX)
     is_lost |= states == PeakState.OVERDUE
     is_measured = has_ended | (~is_lost & (end_times > s_times + _S_RISE_S))
     s_peaks, p_peaks = (
@@ -121,6 +124,9 @@ def merge_reports(
     )
     peaks *= np.where(~is_measured & (end_times < s_times), s_peaks / p_peaks, 1.0)
     silence_times = np.where(is_lost & (peaks > 0), end_times, np.nan)
+    for index in np.flatnonzero(np.isfinite(silence_times)).tolist():
+        if contact_times_ms.get(index, 0) > 1000 * due_times.item(index):
+            silence_times[index] = np.nan
     return SitePeaks(
         np.arange(count), stations.latitude, stations.longitude, peaks, is_measured, silence_times
     )
@@ -131,17 +137,6 @@ def reduce_to_sites(node_peaks: SitePeaks, stations: StationTable) -> SitePeaks:
     peaks = node_peaks.select_rows(node_peaks.peak > 0)
     peaks = peaks.select_rows(np.lexsort((-peaks.peak, np.isfinite(peaks.silence_time), ~peaks.is_measured)))
     return peaks.select_rows(np.unique(stations.site_index[peaks.node_index], return_index=True)[1])
-
-
-def _clear_returned_nodes(connection: sa.Connection, peaks: SitePeaks) -> None:
-    """A node can have uploaded for one interval between its last update and its failure."""
-    start_time_ms = round(1000 * (np.nanmin(peaks.silence_time) + _UPDATE_GAP_S_MAX))
-    statement = sa.select(nodes.c.node_index, nodes.c.contact_time_ms).where(
-        nodes.c.contact_time_ms > start_time_ms, nodes.c.node_index < len(peaks.peak)
-    )
-    contacts = dict(connection.execute(statement).all())
-    indexes, times = np.fromiter(contacts, int), np.fromiter(contacts.values(), float) / 1000
-    peaks.silence_time[indexes[times > peaks.silence_time[indexes] + _UPDATE_GAP_S_MAX]] = np.nan
 
 
 def _list_districts(roster: Roster, node_count: int) -> IndexArray:

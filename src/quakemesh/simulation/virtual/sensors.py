@@ -23,11 +23,11 @@ class PickerOutput(NamedTuple):
     value: Trigger | AmplitudeUpdate
 
 
-def compute_picker_outputs(plan: Plan, node_index: int) -> list[PickerOutput]:
+def compute_picker_outputs(plan: Plan, node_index: int, shaking_s: float = _SHAKING_S) -> list[PickerOutput]:
     """To save time, a scenario with quakes is sampled only around them."""
     arrivals_s = [quake.p_arrival_times[node_index] for quake in plan.world.true_quakes]
     start_s = max(0.0, min(arrivals_s, default=0.0) - _LEAD_S)
-    end_s = min(plan.scenario.duration_s, max(arrivals_s, default=plan.scenario.duration_s) + _SHAKING_S)
+    end_s = min(plan.scenario.duration_s, max(arrivals_s, default=plan.scenario.duration_s) + shaking_s)
     # A long or distant rupture can shake a node strongly after that.
     for arrival_s, shaking in zip(arrivals_s, compute_true_shaking(plan.world), strict=True):
         delay_s = shaking.strong_delays_s.get(node_index, shaking.alarm_delays_s.get(node_index, 0.0))

@@ -5,6 +5,7 @@ const ENTRY_COUNT_MAX = 32;
 const AGE_MS_MAX = 86_400_000;
 const REQUEST_TIMEOUT_MS = 20_000;
 const RETRY_DELAY_FACTOR_MAX = 16;
+const GATEWAY_COUNT_MAX = 4;
 
 const createId = () => [...crypto.getRandomValues(new Uint8Array(8))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
 
@@ -57,8 +58,12 @@ export class ReceiptQueue {
       // A receipt that was added during the delay has not waited long enough.
       const dueIds = pending.map(({ receipt_id }) => receipt_id);
       const receipts = (await this.#listPending()).filter(({ receipt_id }) => dueIds.includes(receipt_id));
-      const backupUrl = failureCount % 2 === 1 && backupUrls[Math.floor(Math.random() * backupUrls.length)];
-      const sentIds = receipts.length > 0 ? await postReceipts((backupUrl || ".").replace(/\/$/, ""), receipts) : [];
+      const others = backupUrls.map((url) => [Math.random(), url.replace(/\/$/, "")]).sort().map(([, url]) => url);
+      // The device's own gateway may refuse for good, as one that has lost its catalog does.
+      const urls = (failureCount % 2 === 0 ? [".", ...others] : [...others, "."]).slice(0, GATEWAY_COUNT_MAX);
+      let sentIds = receipts.length > 0 ? null : [];
+      for (const url of urls) sentIds ??= await postReceipts(url, receipts);
+      sentIds ??= [];
       failureCount = sentIds.length < receipts.length ? failureCount + 1 : 0;
       await this.#storage.updateEntries((entries) =>
         entries.map((entry) => (sentIds.includes(entry.receipt?.receipt_id) ? { ...entry, receipt: null } : entry)),
@@ -67,16 +72,23 @@ export class ReceiptQueue {
   }
 }
 
-/** Return the IDs of those that the catalog has stored. The first request converts the device's clock to the network's. */
+/**
+ * Return the IDs of those that the catalog has stored, or null if the gateway is unreachable. One that refuses may have a
+ * live alert, which the others then have too. The first request converts the device's clock to the network's.
+ */
 async function postReceipts(gatewayUrl, receipts) {
   const [url, signal] = [`${gatewayUrl}/v1/receipts`, AbortSignal.timeout(REQUEST_TIMEOUT_MS)];
   try {
     const options = { signal, credentials: "omit", referrerPolicy: "no-referrer" };
-    const offsetMs = Math.round(1000 * (await (await fetch(url, options)).json()).time) - Date.now();
+    const timeResponse = await fetch(url, options);
+    if (!timeResponse.ok) return [];
+    const offsetMs = Math.round(1000 * (await timeResponse.json()).time) - Date.now();
     const body = JSON.stringify(receipts.map((receipt) => ({ ...receipt, time_ms: receipt.time_ms + offsetMs })));
-    const { unknown_event_ids: unknownIds } = await (await fetch(url, { ...options, method: "POST", body })).json();
+    const response = await fetch(url, { ...options, method: "POST", body });
+    if (!response.ok) return [];
+    const { unknown_event_ids: unknownIds } = await response.json();
     return receipts.filter(({ event_id }) => !unknownIds.includes(event_id)).map(({ receipt_id }) => receipt_id);
   } catch {
-    return [];
+    return null;
   }
 }
