@@ -62,7 +62,9 @@ if [ "$role" = node ]; then
     done
     install -D -m 644 -t /etc/udev/rules.d "$deploy_directory/60-quakemesh-relay.rules"
     install -m 644 -t /etc/systemd/system "$deploy_directory"/upgrade-quakemesh.*
-    systemctl --quiet enable upgrade-quakemesh.timer
+    install -m 755 -t /opt/quakemesh "$deploy_directory/first-boot.sh"
+    install -m 644 -t /etc/systemd/system "$deploy_directory/enroll-quakemesh.service"
+    systemctl --quiet enable upgrade-quakemesh.timer enroll-quakemesh.service
 fi
 
 install -D -m 644 -t /etc/systemd/system/quakemesh-.service.d "$deploy_directory/quakemesh-.service.d/common.conf"
@@ -73,6 +75,6 @@ done
 if [ -d /run/systemd/system ]; then
     systemctl daemon-reload
     systemctl try-restart 'quakemesh-*.service'
-    [ "$role" != node ] || systemctl start upgrade-quakemesh.timer
+    [ "$role" != node ] || systemctl start upgrade-quakemesh.timer enroll-quakemesh.service
 fi
 echo "Installed the $role role. docs/deploy.md has the next steps."

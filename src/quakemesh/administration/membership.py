@@ -68,7 +68,7 @@ def import_members(
         entry = registry.find_by_id(station.node_id)
         if entry is None:
             try:
-                _add_entry(registry, Entry(station))
+                add_entry(registry, Entry(station))
             except InputError as error:
                 raise row.build_error(str(error)) from error
             added_rows[station] = row
@@ -87,7 +87,7 @@ def add_gateway(registry: Registry, node_id: str, address: Address) -> None:
     gateway_count = sum(entry.is_gateway and not entry.is_revoked for entry in registry.list_entries())
     if gateway_count >= GATEWAY_COUNT_MAX:
         raise InputError(f"the network already has {gateway_count} gateways, which is the limit")
-    _add_entry(registry, Entry(build_gateway_station(node_id), address, is_gateway=True))
+    add_entry(registry, Entry(build_gateway_station(node_id), address, is_gateway=True))
     registry.log_action(f"add gateway {node_id}")
 
 
@@ -154,7 +154,7 @@ def replace_member(registry: Registry, node_id: str, new_node_id: str) -> None:
     if entry.is_gateway and entry.address:
         add_gateway(registry, new_node_id, entry.address)
     else:
-        _add_entry(
+        add_entry(
             registry,
             Entry(replace(entry.station, node_id=new_node_id, site_id=normalize_text(entry.station.site_id))),
         )
@@ -168,7 +168,7 @@ def _get_entry(registry: Registry, node_id: str) -> Entry:
     return entry
 
 
-def _add_entry(registry: Registry, entry: Entry) -> None:
+def add_entry(registry: Registry, entry: Entry) -> None:
     _validate_station(entry.station)
     if registry.find_by_id(entry.node_id) is not None:
         raise InputError(f"node_id {entry.node_id!r} is already in use")

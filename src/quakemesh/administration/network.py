@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 import msgspec
 from nacl.signing import SigningKey
 
+from quakemesh.administration.join.config import JoinConfig
 from quakemesh.administration.push_credentials import PUSH_KEY_FILE_NAME, generate_push_key
 from quakemesh.administration.registry import Action, Registry, create_registry, open_registry
 from quakemesh.administration.starter_files import write_starter_file
@@ -63,6 +64,7 @@ class NetworkSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     catalog_url: str
     registrar: RegistrarConfig
     gateway_urls: tuple[str, ...] = ()
+    join: JoinConfig | None = None
 
 
 class Network:

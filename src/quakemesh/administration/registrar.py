@@ -18,6 +18,7 @@ from cachetools.func import ttl_cache
 from quakemesh.administration.checkpoints import fetch_checkpoints
 from quakemesh.administration.enrollment_protocol import ENROLLMENT_PATH, MESSAGE_BYTES_MAX
 from quakemesh.administration.invitations import redeem_code
+from quakemesh.administration.join.routes import add_join_routes
 from quakemesh.administration.monitoring import add_monitoring
 from quakemesh.administration.network import Network
 from quakemesh.administration.publication import (
@@ -27,10 +28,12 @@ from quakemesh.administration.publication import (
 )
 from quakemesh.administration.reachability import apply_address_report, select_public_host, send_port_probes
 from quakemesh.administration.roster_recovery import add_recovery_routes
+from quakemesh.catalog.tls import follow_certificate, load_tls_context
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.http.server import serve_application
 from quakemesh.protocol.reachability import ADDRESS_REPORT_PATH, PORT_PROBE_PATH, decode_address_report
 from quakemesh.protocol.roster_transfer import LOST_ROSTER_PATH
+from quakemesh.service import open_task_group
 
 _ACTOR = "registrar"
 _POLL_INTERVAL_S = 2.0
@@ -58,7 +61,12 @@ async def run_registrar(network: Network) -> None:
     )
     add_recovery_routes(app, network, _ACTOR)
     add_monitoring(app, network)
-    async with serve_application(app, config.host, config.port):
+    add_join_routes(app, network)
+    tls_config = network.settings.join.tls if network.settings.join else None
+    tls = None if tls_config is None else (tls_config.port, load_tls_context(tls_config))
+    async with serve_application(app, config.host, config.port, tls), open_task_group() as tasks:
+        if tls_config and tls:
+            tasks.create_task(follow_certificate(tls_config, tls[1]))
         logger.info("accepting enrollments at %s", config.url)
         await _publish_periodically(network)
 

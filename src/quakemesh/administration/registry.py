@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from quakemesh.administration.join.applications import APPLICATIONS_SCHEMA, ApplicationTable
 from quakemesh.errors import InputError
 from quakemesh.protocol.key_chain import VERSIONS_PER_KEY
 from quakemesh.protocol.roster import Address, Member
@@ -42,6 +43,7 @@ PRAGMA user_version = 1;
 _SCHEMA_UPGRADES = (
     "CREATE TABLE IF NOT EXISTS flags (name TEXT PRIMARY KEY, value INTEGER NOT NULL)",
     "CREATE TABLE IF NOT EXISTS entries_added_after_restore (entry TEXT NOT NULL)",
+    APPLICATIONS_SCHEMA,
 )
 
 
@@ -117,6 +119,7 @@ class Registry:
     def __init__(self, connection: sqlite3.Connection, actor: str) -> None:
         self._connection = connection
         self._actor = actor
+        self.applications = ApplicationTable(connection)
 
     def list_entries(self) -> list[Entry]:
         return self._select_entries("ORDER BY rowid")
@@ -330,6 +333,8 @@ def open_registry(path: Path, actor: str, is_read_only: bool = False) -> Iterato
             if is_read_only:
                 connection.executescript("PRAGMA query_only = ON; BEGIN")
             else:
+                # With FULL, a power cut can restore the journal of the last commit, which rolls it back.
+                connection.execute("PRAGMA synchronous = EXTRA")
                 connection.execute("BEGIN IMMEDIATE")
                 for statement in _SCHEMA_UPGRADES:
                     connection.execute(statement)

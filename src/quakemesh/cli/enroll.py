@@ -4,6 +4,7 @@ import shlex
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from quakemesh.administration.enrollment import (
@@ -12,6 +13,9 @@ from quakemesh.administration.enrollment import (
     get_config_path,
     write_member_config,
 )
+from quakemesh.administration.join.boot_file import BOOT_FILE_NAME, BootFile
+from quakemesh.errors import InputError
+from quakemesh.formats.toml_file import read_toml
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -19,12 +23,19 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def enroll_machine(
-    registrar_url: Annotated[str, typer.Argument(metavar="URL", help="From the organizer.")],
-    code: Annotated[str, typer.Argument(help="The one-time code from the organizer.")],
+    registrar_url: Annotated[str | None, typer.Argument(metavar="URL", help="From the organizer.")] = None,
+    code: Annotated[str | None, typer.Argument(help="The one-time code from the organizer.")] = None,
+    boot_file: Annotated[
+        Path | None, typer.Option("--file", help=f"A {BOOT_FILE_NAME}, instead of URL and CODE.")
+    ] = None,
     directory: Annotated[Path, typer.Option(help="Where to keep the key, settings and data.")] = Path(),
     port: Annotated[int | None, typer.Option(min=1, max=65535, help="The UDP port. Default: random.")] = None,
 ) -> None:
     """Join a network as a node or a gateway. The private key stays on this machine."""
+    if boot_file is not None and registrar_url is None:
+        registrar_url, code = msgspec.structs.astuple(read_toml(boot_file, BootFile))
+    elif boot_file is not None or registrar_url is None or code is None:
+        raise InputError("expected either URL and CODE, or --file")
     enrollment = enroll_member(directory, registrar_url, code, port or draw_node_port())
     path = get_config_path(directory, enrollment).resolve()
     print(f"Enrolled as {enrollment.node_id} in network {enrollment.network_key}")

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import typer
 
-from quakemesh.cli.network import coverage, detection, keys, members, orders, setup
+from quakemesh.cli.network import applications, coverage, detection, keys, members, orders, setup
 
 _PANELS: dict[str, dict[str, Callable[..., None]]] = {
     "Set-up": {
@@ -27,6 +27,12 @@ _PANELS: dict[str, dict[str, Callable[..., None]]] = {
         "set-address": members.set_address,
         "replace": members.replace_member,
         "revoke": members.revoke_members,
+    },
+    "Applications from the join page": {
+        "applications": applications.list_applications,
+        "approve": applications.approve_applications,
+        "reject": applications.reject_applications,
+        "erase": applications.erase_applications,
     },
     "Detection": {
         "mode": detection.select_mode,

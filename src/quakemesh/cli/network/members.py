@@ -3,7 +3,7 @@
 import contextlib
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -14,20 +14,23 @@ import typer
 from quakemesh.administration import membership
 from quakemesh.administration.enrollment import draw_node_port, get_config_path, write_member_config
 from quakemesh.administration.invitations import build_response, issue_codes
+from quakemesh.administration.join.boot_file import HOST_COLUMNS, list_host_cells
 from quakemesh.administration.network import Network
 from quakemesh.administration.registry import Entry
 from quakemesh.cli.network.detection import describe_mode
 from quakemesh.cli.network.options import (
     PUBLICATION_NOTICE,
+    AllowDistant,
     Directory,
     MembersFile,
     NodeId,
     format_ids,
+    print_table,
     refuse_existing_file,
+    write_private_table,
 )
 from quakemesh.errors import InputError
-from quakemesh.formats.atomic_file import stage_replacement
-from quakemesh.formats.csv_table import normalize_text, write_table
+from quakemesh.formats.csv_table import normalize_text
 from quakemesh.formats.stations_csv import STATION_COLUMNS
 from quakemesh.formats.timestamps import format_time
 from quakemesh.protocol.frames import format_address
@@ -38,13 +41,10 @@ _DESCRIPTION_COLUMNS = ("kind", "state", "address")
 _ADDRESS_HELP = "The public HOST:PORT at which the member receives UDP."
 
 _Address = Annotated[str, typer.Argument(help=_ADDRESS_HELP)]
-_AllowDistant = Annotated[
-    bool, typer.Option("--allow-distant", help="Accept positions that are far from the other members.")
-]
 
 
 def import_members(
-    members_file: MembersFile, allow_distant: _AllowDistant = False, directory: Directory = Path()
+    members_file: MembersFile, allow_distant: AllowDistant = False, directory: Directory = Path()
 ) -> None:
     """Add the new rows of a spreadsheet as members."""
     with Network(directory).open_registry() as registry:
@@ -80,14 +80,20 @@ def invite_members(
     network = Network(directory)
     expiry_time = time.time() + valid_days * _SECONDS_PER_DAY
     with _remove_on_failure() as output_paths, network.open_registry() as registry:
+        codes = issue_codes(registry, node_ids or (), expiry_time)
         commands = {
             node_id: f"quakemesh enroll {network.settings.registrar.url} {code}"
-            for node_id, code in issue_codes(registry, node_ids or (), expiry_time).items()
+            for node_id, code in codes.items()
         }
         # Inside the transaction: if the file cannot be written, no code is issued.
         if output_file is not None:
-            rows = ((*item, format_time(expiry_time)) for item in commands.items())
-            _write_private_table(output_file, ("node_id", "command", "expiry_time"), rows)
+            columns = ["node_id", "command", "expiry_time"]
+            rows = [[*item, format_time(expiry_time)] for item in commands.items()]
+            if (join_config := network.settings.join) is not None:
+                columns += HOST_COLUMNS
+                for row, cells in zip(rows, list_host_cells(registry, join_config, codes), strict=True):
+                    row += cells
+            write_private_table(output_file, columns, rows)
             output_paths.append(output_file)
     if output_file is None:
         print("\n".join(f"{node_id}: {command}" for node_id, command in commands.items()))
@@ -137,12 +143,12 @@ def list_members(
         version, has_changes = registry.get_published_version(), registry.has_unpublished_changes()
     if output_file is None:
         header = ("node_id", "site_id", *_DESCRIPTION_COLUMNS)
-        _print_table(
+        print_table(
             [header, *((entry.node_id, entry.station.site_id, *describe_entry(entry)) for entry in entries)]
         )
     else:
         rows = ((*msgspec.structs.astuple(entry.station), *describe_entry(entry)) for entry in entries)
-        _write_private_table(output_file, (*STATION_COLUMNS, *_DESCRIPTION_COLUMNS), rows)
+        write_private_table(output_file, (*STATION_COLUMNS, *_DESCRIPTION_COLUMNS), rows)
     state_counts = Counter(state for _, state, _ in map(describe_entry, entries))
     print("Members:", ", ".join(f"{count} {state}" for state, count in state_counts.items()) or "none")
     print(f"Roster version: {version or 'none'}" + (", with changes to publish" if has_changes else ""))
@@ -155,7 +161,7 @@ def move_member(
     latitude: Annotated[float, typer.Option(help="Degrees north.")],
     longitude: Annotated[float, typer.Option(help="Degrees east.")],
     elevation_m: Annotated[float, typer.Option(help="Meters above sea level.")],
-    allow_distant: _AllowDistant = False,
+    allow_distant: AllowDistant = False,
     directory: Directory = Path(),
 ) -> None:
     """Change a node's site and position. It keeps its key."""
@@ -206,18 +212,6 @@ def _remove_on_failure() -> Iterator[list[Path]]:
         for path in paths:
             path.unlink()
         raise
-
-
-def _write_private_table(path: Path, columns: Sequence[str], rows: Iterable[Sequence[str | float]]) -> None:
-    refuse_existing_file(path)
-    with stage_replacement(path, mode=0o600) as temporary_path:
-        write_table(temporary_path, columns, rows)
-
-
-def _print_table(rows: list[tuple[str, ...]]) -> None:
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    for row in rows:
-        print("  ".join(map(str.ljust, row, widths)).rstrip())
 
 
 def _describe_entry(quarantined_site_ids: set[str], entry: Entry) -> tuple[str, str, str]:

@@ -1,0 +1,136 @@
+"""What the join page submits, and its table in the registry.
+
+An application is approved exactly if a member has its `node_id`. A restore that recovers the member from a
+roster therefore also recovers the approval.
+"""
+
+import hashlib
+import re
+import secrets
+import sqlite3
+import time
+import unicodedata
+from collections.abc import Iterable
+from typing import Annotated, Literal
+
+import msgspec
+
+from quakemesh.administration.join.config import Latitude, Longitude
+from quakemesh.formats.csv_table import normalize_text
+from quakemesh.formats.stations_csv import ELEVATION_M_MAX, ELEVATION_M_MIN
+
+PENDING_COUNT_MAX = 10_000
+REJECTED_COUNT_MAX = 10_000
+APPLICATIONS_SCHEMA = """
+CREATE TABLE IF NOT EXISTS applications (
+    node_id TEXT PRIMARY KEY,
+    digest BLOB NOT NULL UNIQUE,
+    received_time REAL NOT NULL,
+    rejected_time REAL,
+    submission TEXT NOT NULL
+)"""
+
+_ID_BYTES = 5
+_JOINERS = "\N{ZERO WIDTH NON-JOINER}\N{ZERO WIDTH JOINER}"
+_STATE_EXPRESSION = """CASE WHEN node_id IN (SELECT node_id FROM members) THEN 'approved'
+    WHEN rejected_time IS NULL THEN 'pending' ELSE 'rejected' END"""
+
+State = Literal["pending", "approved", "rejected"]
+
+
+class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: Annotated[str, msgspec.Meta(max_length=100)]
+    contact: Annotated[str, msgspec.Meta(max_length=254)]
+    latitude: Latitude
+    longitude: Longitude
+    elevation_m: Annotated[float, msgspec.Meta(ge=ELEVATION_M_MIN, le=ELEVATION_M_MAX)] | None = None
+    note: Annotated[str, msgspec.Meta(max_length=500)] = ""
+
+
+class Application(msgspec.Struct, frozen=True):
+    node_id: str
+    state: State
+    received_time: float
+    submission: Submission
+
+
+class ApplicationLimitError(Exception):
+    """`PENDING_COUNT_MAX` applications are pending."""
+
+
+def decode_submission(body: bytes) -> Submission:
+    """Return a submission whose texts are single printable lines, or raise ValueError."""
+    try:
+        submission = msgspec.json.decode(body, type=Submission)
+    except msgspec.DecodeError as error:
+        raise ValueError(str(error)) from error
+    texts = {name: _sanitize_text(getattr(submission, name)) for name in ("name", "contact", "note")}
+    for name in ("name", "contact"):
+        if not texts[name]:
+            raise ValueError(f"{name} is empty")
+    return msgspec.structs.replace(submission, **texts)
+
+
+def _sanitize_text(text: str) -> str:
+    """Remove terminal escapes and direction overrides. Persian and Indic spellings need the joiners."""
+    characters = (
+        character
+        for character in normalize_text(text)
+        if unicodedata.category(character) not in ("Cc", "Cf") or character in _JOINERS
+    )
+    # A spreadsheet that splits rows at semicolons would evaluate the second cell of "a;=1+1".
+    return normalize_text(re.sub(r';(?=[=+\-@"])', "; ", "".join(characters)))
+
+
+class ApplicationTable:
+    def __init__(self, connection: sqlite3.Connection) -> None:
+        self._connection = connection
+
+    def add_submission(self, submission: Submission) -> str:
+        """Return its `node_id`. A repeated submission, as after a lost response, gets the same one."""
+        content = msgspec.json.encode(submission)
+        digest = hashlib.blake2b(content, digest_size=16).digest()
+        if known_applications := self._select_applications("digest = ?", digest):
+            return known_applications[0].node_id
+        query = f"SELECT count(*) FROM applications WHERE {_STATE_EXPRESSION} = 'pending'"
+        if self._connection.execute(query).fetchone()[0] >= PENDING_COUNT_MAX:
+            raise ApplicationLimitError
+        # Random, because a counter would repeat after a restore, and a digest would let members test guesses.
+        while self.find_by_id(node_id := f"host-{secrets.token_hex(_ID_BYTES)}"):
+            pass
+        self._connection.execute(
+            "INSERT INTO applications VALUES (?, ?, ?, NULL, ?)",
+            (node_id, digest, time.time(), content.decode()),
+        )
+        return node_id
+
+    def find_by_id(self, node_id: str) -> Application | None:
+        return next(iter(self._select_applications("node_id = ?", node_id)), None)
+
+    def list_applications(self, state: State) -> list[Application]:
+        return self._select_applications("state = ? ORDER BY rowid", state)
+
+    def save_rejections(self, node_ids: Iterable[str]) -> None:
+        """Only the latest `REJECTED_COUNT_MAX` rejected applications are kept."""
+        rows = [(time.time(), node_id) for node_id in node_ids]
+        self._connection.executemany("UPDATE applications SET rejected_time = ? WHERE node_id = ?", rows)
+        self._connection.execute(
+            "DELETE FROM applications WHERE rowid IN (SELECT rowid FROM applications"
+            f" WHERE {_STATE_EXPRESSION} = 'rejected' ORDER BY rejected_time DESC LIMIT -1 OFFSET ?)",
+            (REJECTED_COUNT_MAX,),
+        )
+
+    def delete_applications(self, node_ids: Iterable[str]) -> None:
+        self._connection.execute("PRAGMA secure_delete = ON")
+        self._connection.executemany("DELETE FROM applications WHERE node_id = ?", zip(node_ids))
+
+    def _select_applications(self, condition: str, parameter: str | bytes) -> list[Application]:
+        rows = self._connection.execute(
+            f"SELECT node_id, {_STATE_EXPRESSION} AS state, received_time, submission FROM applications"
+            f" WHERE {condition}",
+            (parameter,),
+        )
+        return [
+            Application(node_id, state, received_time, msgspec.json.decode(content, type=Submission))
+            for node_id, state, received_time, content in rows
+        ]

@@ -1,0 +1,86 @@
+// The page's texts, in the first of the browser's languages that it has.
+
+const TEXTS = {
+  en: {
+    title: "Host an earthquake sensor",
+    introduction:
+      "A small sensor in your building helps to warn your neighbors before the shaking arrives. It needs power and an internet connection.",
+    positionTitle: "Where will the sensor be?",
+    positionHelp: "Use your location if you are there now, tap the map, or type or paste the coordinates.",
+    locate: "Use my location",
+    latitude: "Latitude",
+    longitude: "Longitude",
+    elevation: "Meters above sea level (optional)",
+    hostTitle: "How can the organizer reach you?",
+    name: "Name",
+    contact: "E-mail address or phone number",
+    note: "Note (optional)",
+    privacy:
+      "Only the organizer sees your name, contact and note. If you join, the other hosts can see your sensor's IP address, and its position to about 100 m.",
+    submit: "Apply",
+    zoomed: "Tap your building again, until the map is close enough.",
+    selected: "Position: {latitude}, {longitude}",
+    imprecise: "This location can be {accuracy} m off. Tap your building on the map, or type its coordinates.",
+    noLocation: "The browser gave no location. Tap the map, or type the coordinates.",
+    invalidPosition: "The coordinates are not valid. Example: latitude 37.8012, longitude -122.2011.",
+    outside: "This position is outside the network's area. Check the order and the signs of the coordinates.",
+    invalidText: "Check your name and contact, and shorten the note.",
+    closed: "The network accepts no applications at present.",
+    limited: "There have been too many applications. Yours was not saved. Try again in an hour.",
+    unconfirmed: "The server did not confirm your application. It is safe to send it again.",
+    unavailable: "The server did not answer. Reload this page.",
+    receiptTitle: "Your application is saved",
+    receipt: "Its number is {nodeId}. If it is approved, the organizer sends a link to {contact}.",
+    approvalTitle: "Set up your node",
+    prepareStep: "Put the card of a node with quakemesh installed into your computer.",
+    download: "Download the file",
+    copyStep: "Copy the file to the drive named bootfs. It works for one node only, so do not share it or this link.",
+    bootStep: "Put the card into the node, mount the sensor, connect the network and switch it on.",
+    logHelp: "The node enrolls itself and erases the file. It writes the result to quakemesh-join.log on that drive.",
+    invalidLink: "This link is incomplete. Copy all of it from the organizer's message.",
+  },
+  es: {
+    title: "Aloje un sensor sísmico",
+    introduction:
+      "Un pequeño sensor en su edificio ayuda a avisar a sus vecinos antes de que llegue la sacudida. Necesita electricidad y conexión a internet.",
+    positionTitle: "¿Dónde estará el sensor?",
+    positionHelp: "Use su ubicación si está allí ahora, toque el mapa, o escriba o pegue las coordenadas.",
+    locate: "Usar mi ubicación",
+    latitude: "Latitud",
+    longitude: "Longitud",
+    elevation: "Metros sobre el nivel del mar (opcional)",
+    hostTitle: "¿Cómo puede contactarle el organizador?",
+    name: "Nombre",
+    contact: "Correo electrónico o teléfono",
+    note: "Nota (opcional)",
+    privacy:
+      "Solo el organizador ve su nombre, contacto y nota. Si se une, los demás anfitriones pueden ver la dirección IP de su sensor y su posición, con una precisión de unos 100 m.",
+    submit: "Enviar solicitud",
+    zoomed: "Toque de nuevo su edificio, hasta que el mapa esté lo bastante cerca.",
+    selected: "Posición: {latitude}, {longitude}",
+    imprecise: "Esta ubicación puede tener un error de {accuracy} m. Toque su edificio en el mapa o escriba sus coordenadas.",
+    noLocation: "El navegador no dio ninguna ubicación. Toque el mapa o escriba las coordenadas.",
+    invalidPosition: "Las coordenadas no son válidas. Ejemplo: latitud 19.4326, longitud -99.1332.",
+    outside: "Esta posición está fuera del área de la red. Revise el orden y los signos de las coordenadas.",
+    invalidText: "Revise su nombre y su contacto, y acorte la nota.",
+    closed: "La red no acepta solicitudes en este momento.",
+    limited: "Ha habido demasiadas solicitudes. La suya no se guardó. Inténtelo de nuevo en una hora.",
+    unconfirmed: "El servidor no confirmó su solicitud. Puede enviarla de nuevo sin problema.",
+    unavailable: "El servidor no respondió. Vuelva a cargar esta página.",
+    receiptTitle: "Su solicitud está guardada",
+    receipt: "Su número es {nodeId}. Si se aprueba, el organizador enviará un enlace a {contact}.",
+    approvalTitle: "Configure su nodo",
+    prepareStep: "Ponga en su computadora la tarjeta de un nodo con quakemesh instalado.",
+    download: "Descargar el archivo",
+    copyStep: "Copie el archivo a la unidad bootfs. Sirve para un solo nodo: no comparta el archivo ni este enlace.",
+    bootStep: "Ponga la tarjeta en el nodo, fije el sensor, conecte la red y enciéndalo.",
+    logHelp: "El nodo se inscribe solo y borra el archivo. Escribe el resultado en quakemesh-join.log, en esa unidad.",
+    invalidLink: "Este enlace está incompleto. Cópielo entero del mensaje del organizador.",
+  },
+};
+
+export const LANGUAGE = navigator.languages.map((tag) => tag.split("-")[0]).find((name) => name in TEXTS) ?? "en";
+
+export function formatText(key, values = {}) {
+  return TEXTS[LANGUAGE][key].replace(/\{(\w+)\}/g, (_match, name) => values[name]);
+}

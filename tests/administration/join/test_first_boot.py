@@ -1,0 +1,86 @@
+"""`deploy/first-boot.sh`, with a real registrar and `quakemesh enroll`."""
+
+import asyncio
+
+import pytest
+
+from quakemesh.administration.join.boot_file import BOOT_FILE_NAME, CODE_PLACEHOLDER, format_boot_file
+from quakemesh.errors import InputError
+from support.administration.join import Machine
+from support.commands import run_command
+
+ENABLE_CALL = "systemctl --quiet enable quakemesh-node"
+SENSOR_TABLE = '[sensor]\nkind = "adxl355"\n'
+
+
+@pytest.fixture
+def content(organizer):
+    template = format_boot_file(organizer.network.settings.registrar.url)
+    return template.replace(CODE_PLACEHOLDER, organizer.invite_member("home-0"))
+
+
+@pytest.fixture
+def machine(organizer, content):
+    machine = Machine(organizer.root / "machine")
+    (machine.boot_directory / BOOT_FILE_NAME).write_text(content)
+    return machine
+
+
+async def test_node_enrolls_and_its_code_is_erased_and_unusable(organizer, url, machine, content):
+    (machine.boot_directory / BOOT_FILE_NAME).unlink()
+    renamed_file = machine.boot_directory / "quakemesh-join (1).toml.txt"
+    renamed_file.write_text(content, "utf-8-sig", newline="\r\n")
+    assert await asyncio.to_thread(machine.run_first_boot) == 0
+    assert [path.name for path in machine.boot_directory.iterdir()] == ["quakemesh-join.log"]
+    assert machine.read_log().startswith("Enrolled as home-0") and ENABLE_CALL in machine.list_calls()
+    assert content.split('"')[-2] not in machine.read_log()
+
+    clone = Machine(organizer.root / "clone")
+    (clone.boot_directory / BOOT_FILE_NAME).write_text(content)
+    assert await asyncio.to_thread(clone.run_first_boot) == 1
+    assert "already used on another machine" in clone.read_log() and clone.list_calls() == []
+
+
+async def test_interrupted_first_boot_is_completed_by_the_next(organizer, url, machine):
+    machine.install_program("systemctl", "kill -KILL $PPID")
+    assert await asyncio.to_thread(machine.run_first_boot) == -9
+    key = (machine.node_directory / "member.key").read_bytes()
+    machine.install_program("systemctl")
+    assert await asyncio.to_thread(machine.run_first_boot) == 0
+    assert ENABLE_CALL in machine.list_calls() and (machine.node_directory / "member.key").read_bytes() == key
+
+
+def test_file_is_kept_while_the_registrar_is_down(machine, content):
+    assert machine.run_first_boot() == 1
+    assert "no valid answer" in machine.read_log() and machine.list_calls() == []
+    assert (machine.boot_directory / BOOT_FILE_NAME).read_text() == content
+
+
+async def test_sensor_setup_is_repeated_at_each_boot_until_it_succeeds(url, machine):
+    assert await asyncio.to_thread(machine.run_first_boot) == 0
+    assert "No sensor is set up" in machine.read_log()
+    config_file = machine.node_directory / "node.toml"
+    machine.install_program("quakemesh", f"echo '{SENSOR_TABLE}' >>'{config_file}'; echo \"$@\"")
+    for _ in range(2):
+        assert machine.run_first_boot() == 0
+    assert machine.read_log().splitlines()[1:] == ["sensor setup"]
+    assert config_file.read_text().count(SENSOR_TABLE) == 1
+    assert machine.list_calls()[3:] == [
+        "raspi-config nonint do_i2c 0",
+        "systemctl --no-block try-restart quakemesh-node",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("text", "arguments", "message"),
+    [
+        ("<html>", (), "quakemesh-join.toml: "),
+        ('registrar_url = "http://127.0.0.1:1"', (), "missing required field `code`"),
+        ('registrar_url = "http://127.0.0.1:1"\ncode = "ABC"', (), "expected 20"),
+        ("", ("http://127.0.0.1:1", "CODE"), "either URL and CODE, or --file"),
+    ],
+)
+def test_invalid_boot_file_is_named(tmp_path, text, arguments, message):
+    (path := tmp_path / BOOT_FILE_NAME).write_text(text)
+    with pytest.raises(InputError, match=message):
+        run_command("enroll", *arguments, "--file", path, "--directory", tmp_path)
