@@ -7,7 +7,15 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
+from nacl.secret import SecretBox
 
+from quakemesh.administration.enrollment import ensure_member_key
+from quakemesh.administration.enrollment_protocol import (
+    ENROLLMENT_PATH,
+    EnrollmentRequest,
+    derive_code_keys,
+    encrypt_message,
+)
 from quakemesh.administration.registrar import run_registrar
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.server import run_catalog
@@ -40,6 +48,21 @@ async def test_gateways_share_one_key_that_outlasts_a_rotation_and_a_restore(org
     assert VapidSigner(first).public_key == VapidSigner(second).public_key
     assert first.catalog_token == second.catalog_token
     assert second.key_file.stat().st_mode & 0o077 == 0
+
+
+async def test_used_code_and_public_key_reveal_no_push_credentials(organizer):
+    organizer.run_command("add-gateway", "gateway", "127.0.0.1:7460")
+    code, url = organizer.invite_member("gateway"), organizer.network.settings.registrar.url
+    code_id, secret = derive_code_keys(code)
+    async with run_server(run_registrar(organizer.network), url):
+        await organizer.enroll_machine("gateway", code)
+        request = EnrollmentRequest(ensure_member_key(organizer.root / "gateway"), 7460, False)
+        body = code_id + encrypt_message(secret, request)
+        async with aiohttp.request("POST", url + ENROLLMENT_PATH, data=body, raise_for_status=True) as reply:
+            plaintext = SecretBox(secret).decrypt(await reply.read())
+    push = read_toml(organizer.root / "gateway/gateway.toml", GatewayConfig).push
+    assert push.key_file.read_bytes() not in plaintext
+    assert push.catalog_token.encode() not in plaintext
 
 
 async def test_node_gets_no_push_credentials(organizer):

@@ -11,9 +11,9 @@ from quakemesh.administration.enrollment_protocol import (
     MESSAGE_BYTES_MAX,
     EnrollmentRequest,
     EnrollmentResponse,
-    decrypt_message,
     derive_code_keys,
     encrypt_message,
+    unseal_response,
 )
 from quakemesh.administration.push_credentials import write_push_key
 from quakemesh.administration.starter_files import fill_template, write_starter_file
@@ -60,7 +60,7 @@ def enroll_member(directory: Path, registrar_url: str, code: str, port: int) -> 
             MESSAGE_BYTES_MAX,
             source_host=ipv4_host or ipv6_host,
         )
-        return decrypt_message(secret, response, EnrollmentResponse)
+        return unseal_response(secret, response, read_signing_key(directory / MEMBER_KEY_FILE_NAME))
     except urllib.error.HTTPError as error:
         raise InputError(f"{registrar_url} refused the enrollment: {error.reason}") from error
     except (OSError, VerificationError) as error:

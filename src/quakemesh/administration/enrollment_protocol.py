@@ -11,8 +11,11 @@ import secrets
 from typing import Annotated, NamedTuple, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 from nacl.exceptions import CryptoError
+from nacl.public import SealedBox
 from nacl.secret import SecretBox
+from nacl.signing import SigningKey, VerifyKey
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.protocol.decoding import decode_untrusted
@@ -50,7 +53,8 @@ class EnrollmentResponse(msgspec.Struct, frozen=True, tag=True):
     registrar_url: str
     port: int
     push: PushCredentials | None = None
-    """Only for a gateway."""
+    """Only for a gateway. It travels as `sealed_push`."""
+    sealed_push: bytes = b""
 
 
 class CodeKeys(NamedTuple):
@@ -80,6 +84,26 @@ def derive_code_keys(code: str) -> CodeKeys:
 
 def encrypt_message(secret: bytes, message: EnrollmentRequest | EnrollmentResponse) -> bytes:
     return bytes(SecretBox(secret).encrypt(msgspec.msgpack.encode(message)))
+
+
+def seal_response(secret: bytes, response: EnrollmentResponse, public_key: bytes) -> bytes:
+    """A used code and a public key are no secrets, so only the member's key opens the push credentials."""
+    if response.push is not None:
+        box = SealedBox(VerifyKey(public_key).to_curve25519_public_key())
+        sealed_push = box.encrypt(msgspec.msgpack.encode(response.push))
+        response = replace(response, push=None, sealed_push=sealed_push)
+    return encrypt_message(secret, response)
+
+
+def unseal_response(secret: bytes, ciphertext: bytes, key: SigningKey) -> EnrollmentResponse:
+    response = decrypt_message(secret, ciphertext, EnrollmentResponse)
+    if not response.sealed_push:
+        return response
+    try:
+        content = SealedBox(key.to_curve25519_private_key()).decrypt(response.sealed_push)
+    except CryptoError as error:
+        raise VerificationError("the push credentials are sealed to another member's key") from error
+    return replace(response, push=decode_untrusted(content, PushCredentials, "push credentials"))
 
 
 def decrypt_message(secret: bytes, ciphertext: bytes, message_type: type[_MessageT]) -> _MessageT:

@@ -11,8 +11,8 @@ from quakemesh.administration.enrollment_protocol import (
     EnrollmentResponse,
     decrypt_message,
     derive_code_keys,
-    encrypt_message,
     generate_code,
+    seal_response,
 )
 from quakemesh.administration.membership import get_active_entry, register_key
 from quakemesh.administration.network import CATALOG_FILE_NAME, Network
@@ -72,7 +72,7 @@ def redeem_code(registry: Registry, network: Network, body: bytes, source_host: 
             raise VerificationError(str(error)) from error
     elif entry.public_key != request.public_key:
         raise VerificationError("the code was already used on another machine: tell the organizer")
-    return encrypt_message(secret, build_response(registry, network, entry, request.port))
+    return seal_response(secret, build_response(registry, network, entry, request.port), request.public_key)
 
 
 def build_response(
