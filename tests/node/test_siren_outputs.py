@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import shutil
+import subprocess
 import wave
 
 import numpy as np
@@ -13,7 +14,7 @@ from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.gateway.texts import load_locales
 from quakemesh.node.siren import Siren
-from quakemesh.node.siren_config import SOUND_DIRECTORY, SirenConfig, list_languages
+from quakemesh.node.siren_config import SOUND_DIRECTORY, SirenConfig, build_commands, list_languages
 from quakemesh.uptime import get_uptime_s
 from quakemesh.warning.state import WarningState
 from support.fake_outputs import DEVICE_NAME, Pipe, write_alsa_config
@@ -127,6 +128,15 @@ async def test_failure_of_one_output_is_reported_and_leaves_the_other_working(sc
     school.relay.path.unlink()
     await school.siren.run_test()
     assert (school.list_played_sounds(), school.siren.failure) == (["drill-en"], "exited with code 1")
+
+
+def test_alarm_needs_no_write_to_the_data_directory(tmp_path):
+    """A write to a hung disk would block before the relay closes."""
+    (data_directory := tmp_path / "data").mkdir()
+    with contextlib.closing(Pipe(tmp_path / "relay")) as relay:
+        commands = build_commands(SirenConfig(relay_file=relay.path, duration_s=0.01), data_directory)
+        subprocess.run(commands.alarm, check=True)
+    assert list(data_directory.iterdir()) == []
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,6 @@ from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY, Intensity
 SOUND_DIRECTORY = Path(__file__).with_name("sounds")
 
 _PLAYER_COMMAND = (sys.executable, "-I", "-S", str(Path(__file__).with_name("siren_player.py")))
-_LOCK_FILE_NAME = "siren.lock"
 _CANCELLATION_DURATION_S = 8.0
 
 Command = Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
@@ -65,7 +64,7 @@ def build_commands(config: SirenConfig, data_directory: Path) -> SirenCommands:
         return SirenCommands(config.command, config.command, config.cancel_command, is_exclusive=False)
     if config.relay_file is not None and not os.access(config.relay_file, os.W_OK):
         raise InputError(f"siren.relay_file: {config.relay_file} does not exist or is not writable")
-    prefix = (*_PLAYER_COMMAND, str(data_directory / _LOCK_FILE_NAME), str(config.relay_file or ""))
+    prefix = (*_PLAYER_COMMAND, str(data_directory), str(config.relay_file or ""))
     alarm, drill, cancellation = (
         _build_audio_command(config, "alarm", config.duration_s),
         _build_audio_command(config, "drill", config.duration_s),

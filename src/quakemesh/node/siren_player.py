@@ -1,6 +1,6 @@
 """The command of the built-in outputs: it closes a relay, and plays sound files with ALSA's `aplay`.
 
-Arguments: LOCK_FILE RELAY_FILE IS_RELAY_CLOSED DURATION_S [PLAYER ARGUMENT...]. `RELAY_FILE` may be empty.
+Arguments: LOCK_PATH RELAY_FILE IS_RELAY_CLOSED DURATION_S [PLAYER ARGUMENT...]. `RELAY_FILE` may be empty.
 It runs as a script, and imports only built-in modules, since each import would delay the alarm.
 """
 
@@ -14,11 +14,11 @@ _LOCK_TIMEOUT_S = 0.5
 """The executor kills a stopped command sooner. A process that outlasts this hangs in the kernel."""
 
 
-def wait_for_predecessor(lock_file: str) -> None:
+def wait_for_predecessor(lock_path: str) -> None:
     """A run that is being stopped must release the relay and the sound card before this one takes them."""
     deadline = time.monotonic() + _LOCK_TIMEOUT_S
     try:
-        descriptor = os.open(lock_file, os.O_RDONLY | os.O_CREAT, 0o600)
+        descriptor = os.open(lock_path, os.O_RDONLY)  # Creating a file would wait for a hung disk.
     except OSError:
         return  # A failed disk must not silence the alarm.
     os.set_inheritable(descriptor, True)  # The player holds it too.
@@ -50,10 +50,10 @@ def play_sounds(command: list[str]) -> bool:
         return False
 
 
-def run_outputs(lock_file: str, relay_file: str, is_relay_closed: str, duration_s: str, *command: str) -> int:
+def run_outputs(lock_path: str, relay_file: str, is_relay_closed: str, duration_s: str, *command: str) -> int:
     """Return the exit code. The failure of one output does not stop the other."""
     signal(SIGTERM, lambda *_: sys.exit(128 + SIGTERM))
-    wait_for_predecessor(lock_file)
+    wait_for_predecessor(lock_path)
     end_time = time.monotonic() + float(duration_s)
     try:
         has_switched = switch_relay(relay_file, is_relay_closed == "1")
