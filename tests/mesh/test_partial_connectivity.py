@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from quakemesh.mesh import local_member
+from quakemesh.mesh.liveness.relay_selector import RelaySelector
 from quakemesh.protocol import wire
 from quakemesh.protocol.messages import Announcement
 from quakemesh.protocol.roster import build_roster
@@ -203,3 +204,21 @@ def test_associators_relay_to_aggregators_that_only_they_reach(seed):
     cluster.start_sensors()
     cluster.run_until(FIRST_P_S + 1.6)
     assert cluster.get_warning_counts() == {1}
+
+
+def test_committee_members_replace_a_relay_that_has_failed(monkeypatch):
+    cluster = ScriptedCluster(30, quakes=(), links=replace(LINKS, loss=0))
+    first, second = cluster.committee[:2]
+    cluster.cut_links([first], [second])
+    cluster.run_until(8)
+    channels = cluster.get_node(first)._channel, cluster.get_node(second)._channel
+    relays = {channels[0]._get_path(second).relay, channels[1]._get_path(first).relay}
+    # No other relay works until both members have timed out.
+    monkeypatch.setattr(RelaySelector, "select_relays", lambda *arguments: [])
+    for relay in relays:
+        cluster.hosts[relay].kill()
+    cluster.run_until(12)
+    assert cluster.get_node(first)._detector.is_suspected(second)
+    monkeypatch.undo()
+    cluster.run_until(18)
+    assert not cluster.get_node(first)._detector.is_suspected(second)

@@ -51,8 +51,9 @@ class FailoverPolicy:
         status = self._detector.get_status(peer)
         if status is PeerStatus.OVERDUE:
             return miss_count == PeerStatus.OVERDUE or not self._health.is_congested
-        is_first_choice = miss_count == 1 and not (has_relay or self._health.is_congested)
-        return is_first_choice and (status is PeerStatus.SUSPECT or phase is not Phase.QUIET)
+        # The relay of a suspect has failed too.
+        needs_relay = status is PeerStatus.SUSPECT or not (has_relay or phase is Phase.QUIET)
+        return needs_relay and miss_count == 1 and not self._health.is_congested
 
     def should_search_early(self, is_other_cell: bool, phase: Phase) -> bool:
         """Return whether a route starts a wide search before its replicas are overdue."""
