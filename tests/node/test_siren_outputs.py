@@ -130,7 +130,7 @@ async def test_failure_of_one_output_is_reported_and_leaves_the_other_working(sc
     assert (school.list_played_sounds(), school.siren.failure) == (["drill-en"], "exited with code 1")
 
 
-def test_alarm_needs_no_write_to_the_data_directory(tmp_path):
+async def test_alarm_needs_no_write_to_the_data_directory(tmp_path):
     """A write to a hung disk would block before the relay closes."""
     (data_directory := tmp_path / "data").mkdir()
     with contextlib.closing(Pipe(tmp_path / "relay")) as relay:
