@@ -92,4 +92,81 @@ These ran before the gain for dense neighborhoods, which only lowers forecasts. 
 
 ## Results
 
-See [performance](../docs/performance.md#the-decision).
+**Small networks gained. The city gained little for slowly starting ruptures, and its needless alarms did not fall.**
+
+### The fit underestimates the city's needless alarms
+
+The first committed weights had no gain for dense neighborhoods. Their recordings of 27 test quakes of M3.5 to M5 showed 6.3% needless alarms, but a replay gave 11.8%, against 10.0% with the previous rule. The virtual mesh
+agreed with the replay on the four quakes that were compared. A recording has 40 neighborhoods, and a city alarms on the highest of about 1,000. That is the likely cause, and the fit should record them all.
+In four traced quakes, the area widened at measured peaks of only 0.02 to 0.05 m/s². The source's zone reached at most 3 km in them.
+**The earlier guess that the source causes half of the city's needless alarms is not confirmed.** It rested on 8 quakes.
+
+| On the recordings of the city | Needless, 46 test quakes | M6+ in training: p50 / p99, s |
+|---|--:|---|
+| No factor | 5.1% | 1.05 / 1.55 |
+| The weights, with a gain of 1 | 5.9% | 0.90 / 1.35 |
+| **With 0.5** | 4.7% | 1.00 / 1.50 |
+| With 0.35 | 3.9% | 1.00 / 2.34 |
+| A refit with half the cost of a delay in the city | 4.6% | 1.00 / 1.80 |
+| A refit with four times the cost of a needless alarm there | 6.3% | 1.00 / 1.50 |
+
+A gain of 0.4 was preferred, but left 10.6% of a dense district late in a test that allows 10%. These 46 quakes chose the gain, so they are no longer unseen.
+
+### Replay, on the same cases before → after
+
+The earlier figures had an older detector. The city ran for 4 s, with the gain of 0.5. The others ran for 7 s, on test seeds that this fit never used.
+
+| Nodes | Quakes | p50, s | p99, s | Late or never | Needless (worst quake) |
+|--:|---|---|---|---|---|
+| 38,000 | M6+ (20) | 1.15 → 1.09 | 1.90 → 1.85 | 0% | |
+| | M3.5 to M5 (46) | 0.96 → 0.71 | | 0.7 → 0.8% | 7.9 → **8.6%** (72%) |
+| 1,000 | M6+ | 1.11 → 0.85 | 1.81 → 1.66 | 0% | |
+| | M6+, impulsive | 1.05 → 0.64 | 3.61 → 3.56 | 0.1% | |
+| | M3.5 to M5 | | | 1.7 → 0.7% | 2.8 → **3.3%** (12%) |
+| | Outside | 1.71 → 1.53 | | 0% | |
+| | Real | 1.47 → 1.16 | | 0.8% | 0.9% |
+| 30 | M6+ | 0.92 → 0.89 | 2.28 → 2.31 | 3.3 → 2.8% | |
+| | M3.5 to M5 | | | 8.8% | 1.0% |
+| | Outside | 1.77 | | 1.6% | |
+| | Real | 0.86 → 0.85 | | 1.7% | 0.1% |
+
+The two small networks have 379 cases together, with 10 to 30 in each row of 1,000 nodes.
+
+### The virtual mesh, on new seeds
+
+These are test seeds from 200, at commit `3046d0d`, with the functions of `benchmarks.alarms measure --mesh`. **That commit precedes the gain of 0.5**, which changes only the city's rows.
+The city's quakes share one network, and ran for 4 s. The others ran for 7 s. The runs were stopped for lack of time, so the samples are small.
+
+| Nodes | Quakes | Cases | p50 / p99, s | Late or never | Needless (worst quake) |
+|--:|---|--:|---|--:|--:|
+| 38,000 | M6+ | 7 | 0.88 / 1.61 | 0% | |
+| | M3.5 to M5 | 8 | | 0% | 14.6% (61%) |
+| | M2.5 to M3.5 | 3 | | | 0.5% (2%) |
+| | Real | 3 | 0.88 / 1.17 | 0% | 0.3% (1%) |
+| 1,000 | M6+ | 8 | 0.91 / 2.27 | 0.9% | |
+| | M3.5 to M5 | 7 | | 5.0% | 6.5% (30%) |
+| | M2.5 to M3.5 | 13 | | | 0.2% (3%) |
+| | Outside | 5 | 1.75 / 3.01 | 0% | 0% |
+| | Real | 4 | 0.58 / 1.07 | 0% | 0.6% (2%) |
+| 30 | M6+ | 42 | 1.00 / 2.39 | 4.2% | |
+| | M3.5 to M5 | 37 | | 2.8% | 1.6% (28%) |
+| | M2.5 to M3.5 | 63 | | | 0.4% (6%) |
+| | Outside | 21 | 2.12 / over 7 | 3.5% | 0% |
+| | Real | 20 | 0.96 / 4.48 | 1.4% | 0.6% (10%) |
+
+At that commit, `benchmarks/strong_shaking.py` found no absent or late alarm among 1,042, in 4 new seeds of each of its five families with 30 nodes. Three swarms and three slow ruptures failed
+`no_missed_quake`, which was not compared with the previous rule.
+
+### Load
+
+Two M6.5 among 3,000 nodes at the city's density, before the gain of 0.5. The baseline is [the first rule from observed shaking](alarm-from-shaking.md), and other changes to the mesh lie between the two.
+
+| Busiest second, datagrams | Baseline | Now |
+|---|---|---|
+| Aggregator | 406; 327 | 328; **339** |
+| Associator | 1,603; 1,489 | 1,333; 1,373 |
+| Committee | 343; 295 | **388; 345** |
+| Ordinary node | 32; 29 | **46; 31** |
+
+The committee's growth is shaking reports, relay requests and their acknowledgements. Earlier figures included an artifact: an associator that started under 30 s ago polls all its cells,
+which was a quarter of its peak. The benchmark now waits 33 s. A search for peaks still takes about 1 ms, but reaches that cost 0.3 to 0.6 s earlier in a quake.
