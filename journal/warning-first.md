@@ -50,6 +50,8 @@ in the last row, against 6 with its own core. The model was left as it is.
 
 ## Home links
 
+[Later work](home-relays.md) continues this.
+
 With 1 Mbit/s uplinks, NAT and a 100 ms round trip, the same quake alarmed the median node after 2.79 s, and 90% after 3.48 s. An associator's uplink was the limit: in the first 3 s it carried 1.2 s of
 certificates, 0.9 s of acknowledgements and 0.3 s of proposals, and its queue reached 0.6 to 1.0 s.
 
@@ -86,7 +88,8 @@ The profile was flat. MACs and encoding were under 5% of an aggregator's time, s
 | Urgent levels to two aggregators | Not built. It would save about 3 datagrams, and one unnoticed failure would silence a cell. |
 | One aggregator in three answers a heartbeat | Not built. It would save 3, and make failures in quiet time three times slower to notice. |
 | Backing off the probes that refused noise causes | Not built. At this density they were about 1 of 17 datagrams in 20 quiet seconds, and a quake that follows the noise needs them at once. |
-| One policy object for the failure detector's modes | Not built. About 60 call sites read them. |
+| One policy object for all readers of the failure detector's modes | `FailoverPolicy` has the rules that combine modes: retransmissions, indirect probes, early searches and discovery. The roles still read single modes, since a method for each would only rename them. |
+| Halving an aggregator's CPU time | Missed. It takes 12.5 ms for 130 inputs in the first 3 s, and the profile is flat: packing reports, the largest removable part, is 4%. |
 
 ## Ablation of three modes
 
@@ -99,7 +102,8 @@ Each mode was disabled in turn. The table has the mean seconds from the qualifyi
 | `is_scattered` | 0.43 | 0.42 | 0.88 |
 | `is_prompt`, replaced by the absence of congestion | 0.43 | 0.42 | 0.89 |
 
-The last two gain nothing here. They were written for large and overloaded networks, which this did not cover, so they stay.
+The last two gain nothing there, but do in the networks for which they were written, so they stay. Without both, the alert of 24 scattered fragments of 3 to 10% took 0.52 s instead of 0.51 s on average,
+and five of the ten with 400 nodes took 0.06 to 0.09 s longer. Without `is_prompt`, the alert of dense seed 801, whose aggregators are killed, took 0.72 s instead of 0.52 s, with 27% more datagrams (one run each).
 
 ## Dense faults
 
