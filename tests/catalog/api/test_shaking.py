@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from quakemesh.catalog.shaking.sites import merge_reports
 from quakemesh.protocol.peak_reports import PEAK_REPORTS, PEAK_ROW, PeakReport, PeakState
 from quakemesh.seismology.ground_motion import compute_intensity
 from quakemesh.seismology.types import Station
@@ -75,6 +76,18 @@ async def test_sites_that_failed_after_a_strong_p_wave_raise_their_cell_above_it
     assert list_cells(await network.fetch_json(GRID_PATH, OPERATOR_TOKEN))[1]["intensity"] > round_intensity(
         3.0
     )
+
+
+@pytest.mark.parametrize(("contact_s", "is_silent"), [(20, True), (28, False)])
+def test_upload_clears_a_silent_node_only_if_it_follows_the_missing_update(tmp_path, contact_s, is_silent):
+    """The node picks at 1 s, and misses its update 24 s later. It uploads its measurements after 26 s."""
+    roster, origin_time = Network(tmp_path, STATIONS).roster, SOLUTION.origin_time
+    report = PeakReport(
+        "a", origin_time, origin_time + 30, np.array([(0, 2.0, 13, OVERDUE)], PEAK_ROW).tobytes()
+    )
+    contacts = {0: round(1000 * (origin_time + contact_s))}
+    peaks = merge_reports(roster, roster.stations, SOLUTION, [(1, report)], contacts, origin_time + 31)
+    assert np.isfinite(peaks.silence_time[0]) == is_silent
 
 
 async def test_replica_that_failed_early_hides_no_later_peak_and_silences_no_site(network):
