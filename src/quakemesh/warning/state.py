@@ -107,7 +107,9 @@ def _rank_version(item: AlertVersion) -> tuple[str, int, bool, float, bytes]:
     )
 
 
+def has_same_origin(first: Alert, second: Alert) -> bool:
+    return abs(first.solution.origin_time - second.solution.origin_time) <= _SAME_ORIGIN_INTERVAL_S_MAX
+
+
 def _is_duplicate(first: Alert, second: Alert) -> bool:
-    interval_s = abs(first.solution.origin_time - second.solution.origin_time)
-    is_linked = not first.related_event_ids.isdisjoint(second.related_event_ids)
-    return is_linked or interval_s <= _SAME_ORIGIN_INTERVAL_S_MAX
+    return not first.related_event_ids.isdisjoint(second.related_event_ids) or has_same_origin(first, second)

@@ -19,6 +19,7 @@ from quakemesh.mesh.dissemination.fork_resolver import ForkResolver
 from quakemesh.mesh.dissemination.link_receiver import LinkReceiver
 from quakemesh.mesh.dissemination.relay import Relay
 from quakemesh.mesh.dissemination.repair import Repair
+from quakemesh.mesh.dissemination.retired_epochs import is_current_quake
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol.alerts import Alert, Certificate, Epoch, EpochChange, has_regular_majority
 from quakemesh.protocol.certificates import UnknownEpochError, has_authority, verify_certificate
@@ -325,7 +326,9 @@ class Gossip(NodePart):
         now = self._clock.wall
         if alert.is_live(now):
             self._fork_resolver.review_epoch(epoch)
-        if self._is_in_future(alert) or (self._member.chain.is_retired(epoch) and alert.is_live(now)):
+        chain = self._member.chain
+        is_retired = any(map(chain.is_retired, certificate.epochs))
+        if self._is_in_future(alert) or (is_retired and is_current_quake(alert, chain, self._events, now)):
             self._member.counters["dropped.invalid"] += 1
             return False
         return True

@@ -7,6 +7,7 @@ from quakemesh.mesh.dissemination.archive_reader import ArchiveReader
 from quakemesh.mesh.dissemination.deliverer import Deliverer
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.repair import Repair
+from quakemesh.mesh.dissemination.retired_epochs import has_current_event_id
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.protocol.alerts import LinkCertificate
 from quakemesh.protocol.certificates import UnknownEpochError, have_links_authority, verify_links
@@ -38,6 +39,11 @@ class LinkReceiver:
             return
         if not have_links_authority(chain, links, chain.keys):
             archive.links.refuse_certificate(links)
+            return
+        event_ids = {event_id for group in links.batch.groups for event_id in group}
+        if chain.is_retired(links.epoch) and has_current_event_id(
+            event_ids, chain, self._events, self._clock.wall
+        ):
             return
         archive.add_links(links)
         if sender != self._member.node_index and age_s < _LEADER_AGE_S_MAX:
