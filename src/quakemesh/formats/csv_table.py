@@ -11,7 +11,7 @@ import math
 import re
 import unicodedata
 import zlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain, islice
 from pathlib import Path
@@ -113,11 +113,16 @@ class TableRow:
         return mark != (self._table.decimal_mark or ".")
 
 
-def read_table(path: Path, required_columns: Sequence[str]) -> Iterator[TableRow]:
-    """Yield the data rows of the UTF-8 file `path`. Columns are addressed in lower case with underscores."""
+def read_table(
+    path: Path, required_columns: Sequence[str], aliases: Mapping[str, Sequence[str]] | None = None
+) -> Iterator[TableRow]:
+    """Yield the data rows of the UTF-8 file `path`. Columns are addressed in lower case with underscores.
+
+    A column that the header lacks is read from the first of its `aliases` that the header has.
+    """
     try:
         with report_file_errors(path), _open_table(path) as lines:
-            yield from _read_rows(*_read_header(path, lines, required_columns))
+            yield from _read_rows(*_read_header(path, lines, required_columns, aliases or {}))
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: the file is not UTF-8 text; save it as CSV UTF-8") from error
     except csv.Error as error:
@@ -160,12 +165,12 @@ def normalize_text(cell: str) -> str:
     return " ".join(unicodedata.normalize("NFC", cell).split())
 
 
-def _normalize_column_name(cell: str) -> str:
+def normalize_column_name(cell: str) -> str:
     return re.sub(r"[\W_]+", "_", cell.casefold()).strip("_")
 
 
 def _read_header(
-    path: Path, lines: Iterator[str], required_columns: Sequence[str]
+    path: Path, lines: Iterator[str], required_columns: Sequence[str], aliases: Mapping[str, Sequence[str]]
 ) -> tuple[_Table, Iterator[str]]:
     """Also return the lines after the header, whose quoted names can contain line breaks."""
     closest_row_number, closest_missing = 1, list(required_columns)
@@ -176,7 +181,10 @@ def _read_header(
             cells = next(csv.reader(remaining_lines, delimiter=separator, skipinitialspace=True), [])
             column_indexes: dict[str, list[int]] = {}
             for index, cell in enumerate(cells):
-                column_indexes.setdefault(_normalize_column_name(cell), []).append(index)
+                column_indexes.setdefault(normalize_column_name(cell), []).append(index)
+            for column, names in aliases.items():
+                for name in filter(column_indexes.__contains__, names):
+                    column_indexes.setdefault(column, column_indexes[name])
             missing = [column for column in required_columns if column not in column_indexes]
             if not missing:
                 wrapped_lines = [line for cell in cells for line in cell.splitlines()[1:]]

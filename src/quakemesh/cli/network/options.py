@@ -44,7 +44,7 @@ def write_private_table(path: Path, columns: Sequence[str], rows: Iterable[Seque
         write_table(temporary_path, columns, rows)
 
 
-def print_table(rows: list[tuple[str, ...]]) -> None:
+def print_table(rows: Sequence[Sequence[str]]) -> None:
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     for row in rows:
         print("  ".join(map(str.ljust, row, widths)).rstrip())
