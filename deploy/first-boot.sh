@@ -19,7 +19,7 @@ has_sensor() {
 # A node without a sensor still relays alerts, so a failure here does not keep it from starting.
 set_up_sensor() {
     ! has_sensor || return 0
-    ! command -v raspi-config >/dev/null || raspi-config nonint do_i2c 0 || true
+    ! command -v raspi-config >/dev/null || { raspi-config nonint do_i2c 0 && udevadm settle; } || true
     quakemesh sensor setup || has_sensor || echo "No sensor is set up. The node tries again at its next boot."
 }
 
@@ -44,7 +44,7 @@ for boot_directory; do
         systemctl --no-block restart quakemesh-node
         write_log "$log_file" "$output"
         sync
-        shred --zero --remove "$file"
+        shred --zero --remove "$boot_directory"/quakemesh-join*.toml* # Also those of earlier links.
         exit 0
     done
     if [ -n "$failures" ]; then

@@ -8,6 +8,9 @@ from pathlib import Path
 
 import aiohttp
 
+from quakemesh.administration.join.boot_file import BOOT_FILE_NAME, CODE_PLACEHOLDER, format_boot_file
+from support.ports import find_free_port
+
 FIRST_BOOT_SCRIPT = Path(__file__).parents[2] / "deploy/first-boot.sh"
 
 
@@ -52,9 +55,11 @@ class Machine:
         self.install_program(
             "quakemesh",
             f'cd "{directory}"; [ "$1" != sensor ] || set -- "$@" --bus absent-bus\n'
+            f'[ "$1" != enroll ] || set -- "$@" --port {find_free_port()}\n'
             f'exec "{sys.executable}" -m quakemesh "$@"',
         )
-        self.install_program("sync", "true")
+        for name in ("sync", "udevadm"):
+            self.install_program(name, "true")
         for name in ("systemctl", "raspi-config"):
             self.install_program(name)
 
@@ -62,6 +67,11 @@ class Machine:
         path = self._program_directory / name
         path.write_text("#!/bin/sh\n" + (script or f'echo {name} "$@" >>"{self._call_file}"'))
         path.chmod(0o755)
+
+    def copy_boot_file(self, registrar_url, link):
+        """Write what the page at `link` offers for download."""
+        content = format_boot_file(registrar_url).replace(CODE_PLACEHOLDER, link.partition("#")[2])
+        (self.boot_directory / BOOT_FILE_NAME).write_text(content)
 
     def run_first_boot(self):
         """Return the exit status."""

@@ -58,11 +58,14 @@ class Pilot:
             await organizer.enroll_machine(
                 node_id, organizer.invite_member(node_id), "--port", find_free_port()
             )
-            port = self._http_ports[node_id] = find_free_port()
-            self._edit_config(
-                f"{node_id}/node.toml", "# [sensor]\n", f"{_SENSOR_TABLE}[monitoring]\nport = {port}\n"
-            )
+            self.configure_node(node_id)
         await wait_until(lambda: "to publish" not in organizer.run_command("list"))
+
+    def configure_node(self, node_id):
+        port = self._http_ports[node_id] = find_free_port()
+        self._edit_config(
+            f"{node_id}/node.toml", "# [sensor]\n", f"{_SENSOR_TABLE}[monitoring]\nport = {port}\n"
+        )
 
     async def stop(self):
         await self.stop_processes(list(self._processes))

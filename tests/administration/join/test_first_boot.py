@@ -6,8 +6,17 @@ import pytest
 
 from quakemesh.administration.join.boot_file import BOOT_FILE_NAME, CODE_PLACEHOLDER, format_boot_file
 from quakemesh.errors import InputError
-from support.administration.join import Machine
+from support.administration.join import (
+    Machine,
+    build_submission,
+    enable_join_page,
+    post_application,
+    read_rows,
+)
+from support.administration.organizer import NODE_IDS
+from support.administration.pilot import Pilot
 from support.commands import run_command
+from support.waiting import wait_until
 
 ENABLE_CALL = "systemctl --quiet enable quakemesh-node"
 SENSOR_TABLE = '[sensor]\nkind = "adxl355"\n'
@@ -27,7 +36,7 @@ def machine(organizer, content):
 
 
 async def test_node_enrolls_and_its_code_is_erased_and_unusable(organizer, url, machine, content):
-    (machine.boot_directory / BOOT_FILE_NAME).unlink()
+    machine.copy_boot_file(organizer.network.settings.registrar.url, f"#{20 * 'A'}")
     renamed_file = machine.boot_directory / "quakemesh-join (1).toml.txt"
     renamed_file.write_text(content, "utf-8-sig", newline="\r\n")
     assert await asyncio.to_thread(machine.run_first_boot) == 0
@@ -39,6 +48,27 @@ async def test_node_enrolls_and_its_code_is_erased_and_unusable(organizer, url, 
     (clone.boot_directory / BOOT_FILE_NAME).write_text(content)
     assert await asyncio.to_thread(clone.run_first_boot) == 1
     assert "already used on another machine" in clone.read_log() and clone.list_calls() == []
+
+
+async def test_applicant_becomes_a_peer_of_a_running_network(organizer):
+    url, pilot, root = enable_join_page(organizer.network), Pilot(organizer), organizer.root
+    try:
+        await pilot.start(NODE_IDS[:5])
+        _, node_id = await post_application(url, build_submission())
+        organizer.run_command("approve", node_id)
+        organizer.run_command("invite", node_id, "--output", root / "codes.csv")
+        machine = Machine(root / node_id)
+        machine.copy_boot_file(
+            organizer.network.settings.registrar.url, read_rows(root / "codes.csv")[0]["link"]
+        )
+        assert await asyncio.to_thread(machine.run_first_boot) == 0
+        pilot.configure_node(node_id)
+        await wait_until(lambda: "to publish" not in organizer.run_command("list"))
+        await pilot.start_nodes([node_id])
+        await pilot.wait_for_roster([node_id, *NODE_IDS[:5]])
+        assert organizer.read_roster().find_index_by_id(node_id) == 6
+    finally:
+        await pilot.stop()
 
 
 async def test_interrupted_first_boot_is_completed_by_the_next(organizer, url, machine):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import time
 from pathlib import Path
 
@@ -98,6 +99,8 @@ class _JoinPage:
     async def get_map(self, _request: web.Request) -> web.FileResponse:
         if (path := self._get_config().map_file) is None:
             raise web.HTTPNotFound
+        if not os.access(path, os.R_OK):
+            _logger.error("cannot read %s, the map_file of [join]", path)
         return web.FileResponse(path, headers={"Content-Type": "application/geo+json"})
 
     async def accept_application(self, request: web.Request) -> web.Response:
