@@ -11,7 +11,7 @@ import time
 import tomllib
 from functools import partial
 
-import tomlkit
+import tomli_w
 from msgspec.structs import replace
 
 from benchmarks.operations.machines import Firewall, Machine, TrialError, wait_until
@@ -228,4 +228,4 @@ def configure_member(machine):
         config |= {"sensor": _SENSOR_TABLE, "siren": _SIREN_TABLE, "monitoring": {"port": machine.port}}
     else:
         config |= {"port": machine.port, "worker_count": 1}
-    path.write_text(tomlkit.dumps(config))
+    path.write_text(tomli_w.dumps(config))

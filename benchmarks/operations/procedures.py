@@ -8,7 +8,7 @@ import time
 import tomllib
 from contextlib import asynccontextmanager
 
-import tomlkit
+import tomli_w
 
 from benchmarks.operations.catalog_state import ARCHIVE_DIRECTORY_NAME
 from benchmarks.operations.faults import kill_machines
@@ -124,7 +124,7 @@ async def change_settings(pilot):
     settings = tomllib.loads(await pilot.run_command("network", "settings"))
     settings["magnitude_min"] = round(pilot.random.uniform(1.5, 2.2), 3)
     settings_file = _build_path(pilot, "settings.toml")
-    settings_file.write_text(tomlkit.dumps(settings))
+    settings_file.write_text(tomli_w.dumps(settings))
     await pilot.run_command("network", "apply-settings", settings_file)
     await pilot.run_command("network", "publish")
 

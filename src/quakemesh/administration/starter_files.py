@@ -4,7 +4,7 @@ from importlib.resources import files
 from pathlib import Path
 from string import Template
 
-import tomlkit
+import tomli_w
 
 from quakemesh.formats.atomic_file import replace_file
 
@@ -20,4 +20,4 @@ def fill_template(file_name: str, /, **values: str | int) -> str:
 
 
 def _format_literal(value: str | int) -> str:
-    return tomlkit.item(value).as_string()
+    return tomli_w.dumps({"value": value}).removeprefix("value = ").rstrip()

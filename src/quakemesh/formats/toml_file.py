@@ -1,6 +1,5 @@
 """Typed TOML files: component configuration and scenarios."""
 
-from datetime import datetime
 from pathlib import Path
 from typing import TypeVar
 
@@ -26,7 +25,4 @@ def read_toml(path: Path, struct_type: type[StructT]) -> StructT:
 
 def write_toml(path: Path, value: msgspec.Struct) -> None:
     """Write `value` to `path`. TOML has no null, so a struct with optional fields needs `omit_defaults`."""
-    import tomlkit  # A running node only reads.
-
-    tables = msgspec.to_builtins(value, builtin_types=[datetime], str_keys=True, enc_hook=str)
-    path.write_bytes(tomlkit.dumps(tables).encode())
+    path.write_bytes(msgspec.toml.encode(value, enc_hook=str))
