@@ -185,12 +185,16 @@ async def test_application_that_arrives_during_the_confirmation_is_not_approved(
     assert (list_ids(organizer, "approved"), len(list_ids(organizer))) == (shown_ids, 1)
 
 
-async def test_erased_contact_leaves_the_registry_file(organizer, url):
-    (node_id,) = await submit_applications(url, build_submission())
-    organizer.run_command("approve", node_id)
-    organizer.run_command("erase", node_id)
-    assert node_id in organizer.run_command("list")
-    assert b"host0@example.org" not in organizer.network.registry_file.read_bytes()
+def test_erased_contacts_leave_the_registry_file(organizer):
+    with organizer.network.open_registry() as registry:
+        submissions = (applications.Submission(**build_submission(index)) for index in range(300))
+        node_ids = list(map(registry.applications.add_submission, submissions))
+    organizer.run_command("reject", *node_ids[::3])
+    organizer.run_command("approve", node_ids[0])
+    organizer.run_command("erase", *node_ids[::2])
+    assert node_ids[0] in organizer.run_command("list")
+    content = organizer.network.registry_file.read_bytes()
+    assert [index for index in range(300) if f"host{index}@".encode() in content] == list(range(1, 300, 2))
 
 
 async def test_restore_keeps_the_applications_and_recovers_later_approvals_from_the_roster(organizer):

@@ -85,6 +85,8 @@ def _sanitize_text(text: str) -> str:
 class ApplicationTable:
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._connection = connection
+        # For every write: updates and page splits also leave copies of a contact that is erased later.
+        connection.execute("PRAGMA secure_delete = ON")
 
     def add_submission(self, submission: Submission) -> str:
         """Return its `node_id`. A repeated submission, as after a lost response, gets the same one."""
@@ -121,7 +123,6 @@ class ApplicationTable:
         )
 
     def delete_applications(self, node_ids: Iterable[str]) -> None:
-        self._connection.execute("PRAGMA secure_delete = ON")
         self._connection.executemany("DELETE FROM applications WHERE node_id = ?", zip(node_ids))
 
     def _select_applications(self, condition: str, parameter: str | bytes) -> list[Application]:
