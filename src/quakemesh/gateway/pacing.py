@@ -15,6 +15,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from quakemesh.gateway.batch import BATCH_SIZE
+from quakemesh.gateway.rate_floor import RateFloor
 
 PACED_STREAM_COUNT_MIN = 1000
 """Fewer writes fit into the queue of any link, as do those of a gateway that only feeds others."""
@@ -24,8 +25,8 @@ POLL_INTERVAL_S = 0.002
 
 _QUEUE_DELAY_S, _ROUND_TRIP_FACTOR = 0.007, 1.25
 """The window aims at this multiple of an idle path's round-trip time, plus this delay."""
-_INITIAL_RATE_MIN = 10_000
-"""Writes a second. The initial rate is otherwise one write a second for each stream."""
+_STREAM_COUNT_MIN = 10_000
+"""Fewer streams are paced as this many. The initial rate is one write a second for each."""
 _STALL_DOUBLING_S = 0.05
 """Without any acknowledgement, as in an area without power, the window doubles in this interval."""
 _STALL_TIMEOUT_S = 0.25
@@ -58,6 +59,7 @@ class Pacer:
         self.wait_s = 0.0
         self._writes_per_s_max = writes_per_s_max
         self._rate_limit_end_time = -math.inf
+        self._floor = RateFloor()
         self._round_trip_s = _INITIAL_ROUND_TRIP_S
         self._round_trips_s: deque[float] = deque(maxlen=_ROUND_TRIP_COUNT)
         self._next_writes: asyncio.Future[_Writes] | None = None
@@ -77,6 +79,7 @@ class Pacer:
         self._rate_limit_end_time = start_time + len(descriptors) / self._writes_per_s_max
         self._in_flight.append(_Writes(now, descriptors))
         self._in_flight_count += len(descriptors)
+        self._floor.add_writes(len(descriptors), now)
         if self._next_writes is not None and not self._next_writes.done():
             self._next_writes.set_result(self._in_flight[-1])
 
@@ -107,10 +110,11 @@ class Pacer:
             self._in_flight.clear()
             self._in_flight_count, self._stall_start_time = 0, None
             return 0.0
+        stream_count = max(_STREAM_COUNT_MIN, stream_count)
         is_stalled = self._stall_start_time is not None
         if is_stalled or self._is_window_full(stream_count, now):
             self._poll_acknowledgements(now)
-            if self._is_window_full(stream_count, now):
+            if self._is_window_full(stream_count, now) and not self._floor.is_write_due(stream_count, now):
                 self.wait_s += POLL_INTERVAL_S
                 return POLL_INTERVAL_S
         return 0.0
@@ -119,7 +123,7 @@ class Pacer:
         """Allow as many writes in flight as the path has delivered within the target round-trip time."""
         while self._deliveries and self._deliveries[0][0] < now - self._target_s:
             self._deliveries.popleft()
-        initial_window = max(_INITIAL_RATE_MIN, stream_count) * self._round_trip_s
+        initial_window = stream_count * self._round_trip_s
         window = max(BATCH_SIZE, sum(count for _, count in self._deliveries) or initial_window)
         stall_factor: float = 2 ** (self._compute_stall_s(now) / _STALL_DOUBLING_S)
         return self._in_flight_count + BATCH_SIZE / 2 > stall_factor * window
