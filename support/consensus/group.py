@@ -9,7 +9,7 @@ from quakemesh.mesh.consensus.core.replica import Replica
 from quakemesh.mesh.consensus.event_planner import EventPlanner
 from quakemesh.protocol.messages import Accept, AcceptReconfiguration, Promise, Reject
 from quakemesh.protocol.versions import compute_issuer_id
-from quakemesh.seismology.types import Detection
+from quakemesh.seismology.types import Detection, StationTable
 from quakemesh.simulation.consensus_invariants import find_violations
 from support.protocol.signing import NOW, build_solution
 
@@ -30,7 +30,7 @@ def propose_quake(replica, solution=SOLUTION, ignores_records=False):
     """Propose what the real planner makes of a detection. With `ignores_records`, it invents a new ID."""
     if (leader := replica.leader) is None:
         return []
-    planner = EventPlanner(stations=None)
+    planner = EventPlanner(StationTable.from_stations([]))
     planner.add_detection(0, Detection(solution, ()), (), NOW)
     issuer_id = compute_issuer_id(leader.epoch, leader.ballot) + round(solution.origin_time) % 10**4
     records = () if ignores_records else replica.list_records()

@@ -179,15 +179,22 @@ FIRST_MEMBER_LACKS_ROSTER = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize(
-    ("delay_s", "is_roster_lost"),
-    [(-5, False), (0.5, False), pytest.param(0.6, True, marks=FIRST_MEMBER_LACKS_ROSTER)],
-)
-def test_alert_is_in_time_when_a_lost_committee_is_reset_on_slow_links(delay_s, is_roster_lost):
+@pytest.mark.parametrize("delay_s", [-5, 0.5])
+def test_alert_is_in_time_when_a_lost_committee_is_reset_on_slow_links(delay_s):
+    assert list_violations_after_reset(delay_s, is_roster_lost=False) == []
+
+
+@FIRST_MEMBER_LACKS_ROSTER
+def test_alert_is_in_time_whenever_a_reset_misses_the_first_member():
+    delays_s = (0.2, 0.3, 0.4, 0.5, 0.6, 0.7)
+    assert not any(list_violations_after_reset(delay_s, is_roster_lost=True) for delay_s in delays_s)
+
+
+def list_violations_after_reset(delay_s, is_roster_lost):
     cluster = ScriptedCluster(node_count=24, links=replace(LINKS, round_trip_ms=250))
     cluster.hosts[cluster.ordinary_nodes[0]].installs_peer_rosters = not is_roster_lost
     cluster.add_fault(KillFault(at_s=3), cluster.committee[:3])
     cluster.schedule_call(FIRST_P_S + delay_s, cluster.reset_committee, cluster.ordinary_nodes[:5])
     cluster.start_sensors()
     cluster.run_until(FIRST_P_S + 5)
-    assert check_timeliness(GroundTruth(cluster.history)).violations == []
+    return check_timeliness(GroundTruth(cluster.history)).violations
