@@ -1,4 +1,4 @@
-"""What pages with a second place cost one gateway core: the real fan-out in virtual time, at a fixed write rate."""
+"""What pages with a second place cost a gateway core: the real fan-out in virtual time, at a fixed rate."""
 
 import argparse
 from collections import defaultdict
@@ -102,9 +102,8 @@ def main():
             ]:
                 delays_s[name].extend(compute_delays_s(versions, times, places[:, column], selection))
         design = "two more streams" if uses_second_streams else "no threshold"
-        print(
-            f"{share:.0%} with a second place, {design}: {write_count / PAGE_COUNT / len(quakes):.1f} writes a page"
-        )
+        writes_per_page = write_count / PAGE_COUNT / len(quakes)
+        print(f"{share:.0%} with a second place, {design}: {writes_per_page:.1f} writes a page")
         for name, values in delays_s.items():
             if values:
                 print(

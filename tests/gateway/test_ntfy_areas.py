@@ -1,10 +1,14 @@
 """One topic for each area, and the test alarms, against a real ntfy server."""
 
 import asyncio
+import itertools
+from collections import defaultdict
 
 import aiohttp
 import msgspec
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
@@ -86,6 +90,26 @@ async def test_second_gateway_sends_only_what_the_first_has_not(network, start_g
     second.publish(network.issue_alert(status="cancelled", magnitude=5.0))
     await wait_for_near_topics(messages, "Warning cancelled", "Alerta cancelada")
     assert list_topics(messages, "Earthquake", "Sismo") == NEAR_TOPICS
+
+
+async def test_spurious_refusal_of_a_valid_token_loses_no_message(
+    network, start_gateway, config, messages, exit_stack
+):
+    async def refuse_two_of_three_messages(request):
+        if request.method == "POST" and next(attempt_counters[request.path]) % 3 < 2:
+            return web.Response(status=403)
+        options = {"headers": request.headers, "data": await request.read()}
+        async with aiohttp.request(request.method, config.url + request.path_qs, **options) as response:
+            return web.Response(status=response.status, body=await response.read())
+
+    attempt_counters = defaultdict(itertools.count)
+    proxy = await exit_stack.enter_async_context(RawTestServer(refuse_two_of_three_messages))
+    gateway = await start_gateway(ntfy_areas=msgspec.structs.replace(config, url=str(proxy.make_url("/"))))
+    gateway.coverage = COVERAGE
+    gateway.publish(network.issue_alert(magnitude=5.0))
+    await wait_for_near_topics(messages, "Earthquake", "Sismo")
+    gateway.publish(network.issue_alert(status="cancelled", magnitude=5.0))
+    await wait_for_near_topics(messages, "Warning cancelled", "Alerta cancelada")
 
 
 async def test_area_keeps_its_topic_after_a_restart_with_less_coverage(

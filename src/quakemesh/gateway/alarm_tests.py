@@ -16,6 +16,7 @@ from quakemesh.gateway.config import NtfyAreasConfig
 from quakemesh.gateway.feed import FeedState
 from quakemesh.gateway.outputs.errors import describe_error
 from quakemesh.gateway.outputs.ntfy import ALARM_PRIORITY
+from quakemesh.gateway.outputs.ntfy_server import Exchange, repeat_while_forbidden
 from quakemesh.gateway.outputs.output import SLOW_REQUEST_TIMEOUT_S
 from quakemesh.gateway.texts import describe_test_alarm, validate_language
 
@@ -68,18 +69,9 @@ def add_ntfy_test_route(application: web.Application, config: NtfyAreasConfig, g
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise web.HTTPBadRequest(text=f"invalid test alarm: {error}") from error
         await gate.wait_for_turn(request, test.code)
-        wording = describe_test_alarm(test.language)
-        headers = {"Title": wording.title, "Priority": str(ALARM_PRIORITY)}
         try:
-            async with aiohttp.request(
-                "POST",
-                config.build_topic(f"test-{test.code}").topic_url,
-                data=wording.body,
-                headers=headers | ({"Authorization": f"Bearer {config.token}"} if config.token else {}),
-                timeout=aiohttp.ClientTimeout(SLOW_REQUEST_TIMEOUT_S),
-                allow_redirects=False,
-            ) as response:
-                problem = None if response.status == HTTPStatus.OK else f"status {response.status}"
+            response, _ = await repeat_while_forbidden(lambda: _publish_test(config, test), config.token)
+            problem = None if response.status == HTTPStatus.OK else f"status {response.status}"
         except (aiohttp.ClientError, TimeoutError) as error:
             problem = describe_error(error)
         if problem is not None:
@@ -88,3 +80,17 @@ def add_ntfy_test_route(application: web.Application, config: NtfyAreasConfig, g
         return web.Response(status=HTTPStatus.NO_CONTENT)
 
     application.router.add_post("/v1/ntfy/test", send_test_alarm)
+
+
+async def _publish_test(config: NtfyAreasConfig, test: _NtfyTest) -> Exchange:
+    wording = describe_test_alarm(test.language)
+    headers = {"Title": wording.title, "Priority": str(ALARM_PRIORITY)}
+    async with aiohttp.request(
+        "POST",
+        config.build_topic(f"test-{test.code}").topic_url,
+        data=wording.body,
+        headers=headers | ({"Authorization": f"Bearer {config.token}"} if config.token else {}),
+        timeout=aiohttp.ClientTimeout(SLOW_REQUEST_TIMEOUT_S),
+        allow_redirects=False,
+    ) as response:
+        return response, await response.read()

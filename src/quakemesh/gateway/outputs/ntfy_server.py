@@ -3,11 +3,12 @@
 import asyncio
 import base64
 import contextlib
+import functools
 import logging
 import math
 import struct
 import time
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
 
@@ -51,6 +52,7 @@ _CONCURRENT_MESSAGE_COUNT_MAX = 16
 """Further messages wait in order, so the most urgent topics do not share the server with all the others."""
 _RESERVED_ALARM_COUNT = 5
 _CHECK_RETRY_DELAY_S = 2.0
+_FORBIDDEN_RETRY_COUNT = 3
 _CACHE_DURATION_S_MAX = 300
 _CACHE_WARNING = (
     "%s: a phone can sound an expired alarm for %.0f minutes; set cache-duration: 1m on the server"
@@ -81,6 +83,17 @@ class _Account(msgspec.Struct):
 
 class UncachedMessageError(aiohttp.ClientError):
     """The server has streamed a message, and then failed to store it."""
+
+
+Exchange = tuple[aiohttp.ClientResponse, bytes]
+
+
+async def repeat_while_forbidden(attempt: Callable[[], Awaitable[Exchange]], token: str | None) -> Exchange:
+    """ntfy 2.21 ignores a valid token now and then, if another request from its address is concurrent."""
+    for _ in range(_FORBIDDEN_RETRY_COUNT if token else 0):
+        if (exchange := await attempt())[0].status != HTTPStatus.FORBIDDEN:
+            return exchange
+    return await attempt()
 
 
 def encode_claim(claim: Claim) -> str:
@@ -241,6 +254,20 @@ class NtfyServer:
         body: str | None = None,
         is_counted: bool = True,
     ) -> bytes:
+        attempt = functools.partial(self._attempt_request, topic, method, url, headers, body, is_counted)
+        response, content = await repeat_while_forbidden(attempt, topic.token)
+        check_response(response)
+        return content
+
+    async def _attempt_request(
+        self,
+        topic: NtfyConfig,
+        method: str,
+        url: URL,
+        headers: Mapping[str, str],
+        body: str | None,
+        is_counted: bool,
+    ) -> Exchange:
         headers = {**headers, **({} if topic.token is None else {"Authorization": f"Bearer {topic.token}"})}
         start_time, cost_s = time.monotonic(), _REPLENISH_INTERVAL_S * is_counted
         self._full_time = max(self._full_time, start_time) + cost_s
@@ -268,8 +295,7 @@ class NtfyServer:
             raise UncachedMessageError
         elif response.status > HTTPStatus.INTERNAL_SERVER_ERROR:
             self._full_time -= cost_s  # A reverse proxy has answered.
-        check_response(response)
-        return content
+        return response, content
 
 
 def _build_url(topic: NtfyConfig, *segments: str) -> URL:
