@@ -21,7 +21,7 @@ from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.server import run_catalog
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.formats.toml_file import read_toml
-from quakemesh.gateway.config import GatewayConfig
+from quakemesh.gateway.config import read_gateway_config
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.protocol.token_encryption import CLOCK_TOLERANCE_S, create_authorization, verify_authorization
@@ -34,7 +34,7 @@ async def enroll_gateway(organizer, name):
     organizer.run_command("add-gateway", name, f"127.0.0.1:{find_free_port()}")
     async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
         await organizer.enroll_machine(name, organizer.invite_member(name))
-    return read_toml(organizer.root / name / "gateway.toml", GatewayConfig).push
+    return read_gateway_config(organizer.root / name / "gateway.toml").push
 
 
 async def test_gateways_share_one_key_that_outlasts_a_rotation_and_a_restore(organizer):
@@ -60,7 +60,7 @@ async def test_used_code_and_public_key_reveal_no_push_credentials(organizer):
         body = code_id + encrypt_message(secret, request)
         async with aiohttp.request("POST", url + ENROLLMENT_PATH, data=body, raise_for_status=True) as reply:
             plaintext = SecretBox(secret).decrypt(await reply.read())
-    push = read_toml(organizer.root / "gateway/gateway.toml", GatewayConfig).push
+    push = read_gateway_config(organizer.root / "gateway/gateway.toml").push
     assert push.key_file.read_bytes() not in plaintext
     assert push.catalog_token.encode() not in plaintext
 
@@ -85,6 +85,22 @@ async def test_enrollment_keeps_another_push_key(organizer):
         await enroll_gateway(organizer, "gateway")
     assert error.group_contains(InputError, match="not this network's push key")
     assert key_file.read_text() == "another key"
+
+
+async def test_settings_that_are_appended_by_hand_work_beside_the_generated_ones(organizer):
+    enrolled, token = await enroll_gateway(organizer, "gateway"), "a-token-made-by-hand"
+    organizer.register_members(*NODE_IDS[:5])
+    organizer.publish_roster()
+    catalog_file, gateway_file = organizer.directory / "catalog.toml", organizer.root / "gateway/gateway.toml"
+    catalog_file.write_text(f'{catalog_file.read_text()}gateway_token = "{token}"\n')
+    table = f'key_file = "vapid.pem"\ncontact = "mailto:a@example.org"\ncatalog_token = "{token}"'
+    gateway_file.write_text(
+        f'{gateway_file.read_text()}[push]\n{table}\ncatalog_url = "{enrolled.catalog_url}"'
+    )
+    configured = read_gateway_config(gateway_file).push
+    assert configured.catalog_token == token
+    async with run_server(run_catalog(read_toml(catalog_file, CatalogConfig)), enrolled.catalog_url):
+        assert await read_subscriptions(configured) == await read_subscriptions(enrolled) == []
 
 
 async def test_subscriptions_cross_the_internet_encrypted_without_tls(organizer):
@@ -124,6 +140,6 @@ async def test_subscriptions_cross_the_internet_encrypted_without_tls(organizer)
 )
 def test_recorded_authorization_fits_no_other_request(method, path, age_s, message):
     authorization, box = create_authorization("token", "GET", "/a", now := time.time())
-    assert bytes(verify_authorization("token", "GET", "/a", now, authorization)) == bytes(box)
+    assert bytes(verify_authorization(["other", "token"], "GET", "/a", now, authorization)) == bytes(box)
     with pytest.raises(VerificationError, match=message):
-        verify_authorization("token", method, path, now + age_s, authorization)
+        verify_authorization(["token"], method, path, now + age_s, authorization)

@@ -162,6 +162,12 @@ async def test_test_alarm_reaches_only_the_private_topic_and_is_limited(
     assert [(item["topic"], item["title"], item["priority"]) for item in messages] == 2 * [expected]
 
 
+async def test_test_alarms_keep_to_their_daily_quota(start_gateway, config, monkeypatch):
+    monkeypatch.setattr(alarm_tests, "DELAY_S", 0)
+    gateway = await start_gateway(ntfy_areas=msgspec.structs.replace(config, daily_test_count_max=2))
+    assert [(await request_test(gateway, 16 * digit))[0] for digit in "123"] == [204, 204, 429]
+
+
 async def test_alert_that_begins_during_the_delay_stops_the_test_alarm(
     network, start_gateway, config, monkeypatch
 ):

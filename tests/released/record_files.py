@@ -103,9 +103,7 @@ async def operate_network(organizer, pilot):
 
 async def record_files(root):
     organizer = Organizer(root)
-    catalog_file = organizer.directory / "catalog.toml"
-    catalog_file.write_text(catalog_file.read_text().replace("gateway_token =", "# gateway_token ="))
-    append_text(catalog_file, f'gateway_token = "{GATEWAY_TOKEN}"\n')
+    append_text(organizer.directory / "catalog.toml", f'gateway_token = "{GATEWAY_TOKEN}"\n')
     pilot = SirenPilot(organizer)
     try:
         await pilot.start(NODE_IDS[:7])

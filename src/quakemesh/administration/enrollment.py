@@ -16,8 +16,9 @@ from quakemesh.administration.enrollment_protocol import (
     unseal_response,
 )
 from quakemesh.administration.push_credentials import write_push_key
-from quakemesh.administration.starter_files import fill_template, write_starter_file
+from quakemesh.administration.starter_files import write_starter_file
 from quakemesh.errors import InputError, VerificationError
+from quakemesh.gateway.config import PUSH_FILE_NAME
 from quakemesh.http.client import send_request
 from quakemesh.member.port_probe import find_source_hosts, is_unused_port_open
 from quakemesh.protocol.keys import read_signing_key, write_signing_key
@@ -72,18 +73,16 @@ def get_config_path(directory: Path, enrollment: EnrollmentResponse) -> Path:
 
 
 def write_member_config(path: Path, enrollment: EnrollmentResponse) -> None:
-    push_table = ""
     if (push := enrollment.push) is not None:
         write_push_key(path.parent, push.key_pem)
-        push_table = fill_template(
-            "push.toml",
+        write_starter_file(
+            path.with_name(PUSH_FILE_NAME),
             contact=push.contact,
             catalog_url=enrollment.catalog_url,
             catalog_token=push.catalog_token,
         )
     write_starter_file(
         path,
-        push_table,
         network_key=enrollment.network_key,
         catalog_url=enrollment.catalog_url,
         registrar_url=enrollment.registrar_url,

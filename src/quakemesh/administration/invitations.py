@@ -15,7 +15,7 @@ from quakemesh.administration.enrollment_protocol import (
     seal_response,
 )
 from quakemesh.administration.membership import get_active_entry, register_key
-from quakemesh.administration.network import CATALOG_FILE_NAME, Network
+from quakemesh.administration.network import Network
 from quakemesh.administration.push_credentials import read_push_credentials
 from quakemesh.administration.registry import Entry, Invitation, Registry
 from quakemesh.errors import InputError, VerificationError
@@ -79,7 +79,6 @@ def build_response(
     registry: Registry, network: Network, entry: Entry, default_port: int
 ) -> EnrollmentResponse:
     settings, port = network.settings, entry.address[1] if entry.address else default_port
-    catalog_file = network.directory / CATALOG_FILE_NAME
     # A member that trusted the first key could be given a forged first roster by a thief of that key.
     current_key = registry.get_published_key()
     return EnrollmentResponse(
@@ -89,5 +88,5 @@ def build_response(
         settings.catalog_url,
         settings.registrar.url,
         port,
-        read_push_credentials(catalog_file, settings.catalog_url) if entry.is_gateway else None,
+        read_push_credentials(network.directory, settings.catalog_url) if entry.is_gateway else None,
     )

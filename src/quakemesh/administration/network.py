@@ -4,7 +4,6 @@ import contextlib
 import getpass
 import logging
 import os
-import secrets
 import shutil
 from collections.abc import Iterator
 from functools import lru_cache
@@ -16,7 +15,7 @@ import msgspec
 from nacl.signing import SigningKey
 
 from quakemesh.administration.join.config import JoinConfig
-from quakemesh.administration.push_credentials import PUSH_KEY_FILE_NAME, generate_push_key
+from quakemesh.administration.push_credentials import PUSH_KEY_FILE_NAME, generate_push_credentials
 from quakemesh.administration.registry import Action, Registry, create_registry, open_registry
 from quakemesh.administration.starter_files import write_starter_file
 from quakemesh.errors import InputError
@@ -27,6 +26,7 @@ from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import encode_signing_key, read_signing_key, write_signing_key
 from quakemesh.protocol.roster import Roster, read_roster
 from quakemesh.protocol.roster_transfer import ROSTER_BYTES_MAX
+from quakemesh.protocol.token_encryption import TOKEN_FILE_NAME
 
 SETTINGS_FILE_NAME = "network.toml"
 KEY_FILE_NAME = "network.key"
@@ -41,6 +41,7 @@ FILE_NAMES = (
     CATALOG_FILE_NAME,
     CATALOG_KEY_FILE_NAME,
     PUSH_KEY_FILE_NAME,
+    TOKEN_FILE_NAME,
 )
 LOCAL_HOSTS = ("localhost", "127.0.0.1")
 
@@ -182,14 +183,8 @@ def _write_new_network(directory: Path, server: str, catalog_port: int, registra
     create_registry(directory / REGISTRY_FILE_NAME)
     network_key = bytes(key.verify_key).hex()
     host = "127.0.0.1" if server in LOCAL_HOSTS else "0.0.0.0"
-    generate_push_key(directory)
-    write_starter_file(
-        directory / CATALOG_FILE_NAME,
-        network_key=network_key,
-        host=host,
-        port=catalog_port,
-        gateway_token=secrets.token_urlsafe(32),
-    )
+    generate_push_credentials(directory)
+    write_starter_file(directory / CATALOG_FILE_NAME, network_key=network_key, host=host, port=catalog_port)
     write_starter_file(
         directory / SETTINGS_FILE_NAME,
         network_key=network_key,

@@ -1,5 +1,6 @@
 """The secrets that all gateways of a network share for Web Push. Enrollment hands them over."""
 
+import secrets
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -7,15 +8,16 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from quakemesh.administration.enrollment_protocol import PushCredentials
-from quakemesh.catalog.config import CatalogConfig
 from quakemesh.errors import InputError
 from quakemesh.formats.atomic_file import replace_file
-from quakemesh.formats.toml_file import read_toml
+from quakemesh.protocol.token_encryption import TOKEN_FILE_NAME, read_token_file
 
 PUSH_KEY_FILE_NAME = "vapid.pem"
 
 
-def generate_push_key(directory: Path) -> None:
+def generate_push_credentials(directory: Path) -> None:
+    # The catalog may run as another user of the same group.
+    replace_file(directory / TOKEN_FILE_NAME, f"{secrets.token_urlsafe(32)}\n".encode(), mode=0o640)
     key_format = (serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
     write_push_key(directory, ec.generate_private_key(ec.SECP256R1()).private_bytes(*key_format))
 
@@ -27,11 +29,9 @@ def write_push_key(directory: Path, key_pem: bytes) -> None:
     replace_file(path, key_pem, mode=0o600)
 
 
-def read_push_credentials(catalog_file: Path, catalog_url: str) -> PushCredentials | None:
-    """Return None for a network without a push key beside `catalog_file`, or without a `gateway_token`."""
-    key_file = catalog_file.with_name(PUSH_KEY_FILE_NAME)
-    if not (key_file.exists() and catalog_file.exists()):
+def read_push_credentials(directory: Path, catalog_url: str) -> PushCredentials | None:
+    """Return None unless the network's `directory` has both a push key and a token."""
+    key_file, token = directory / PUSH_KEY_FILE_NAME, read_token_file(directory)
+    if token is None or not key_file.exists():
         return None
-    token = read_toml(catalog_file, CatalogConfig).gateway_token
-    contact = f"https://{urlsplit(catalog_url).hostname}"
-    return None if token is None else PushCredentials(key_file.read_bytes(), token, contact)
+    return PushCredentials(key_file.read_bytes(), token, f"https://{urlsplit(catalog_url).hostname}")

@@ -9,9 +9,9 @@ import tomli_w
 from quakemesh.formats.atomic_file import replace_file
 
 
-def write_starter_file(path: Path, appended_text: str = "", /, **values: str | int) -> None:
+def write_starter_file(path: Path, **values: str | int) -> None:
     """Fill in the template that has the same name as `path`."""
-    replace_file(path, (fill_template(path.name, **values) + appended_text).encode(), mode=0o640)
+    replace_file(path, fill_template(path.name, **values).encode(), mode=0o640)
 
 
 def fill_template(file_name: str, /, **values: str | int) -> str:

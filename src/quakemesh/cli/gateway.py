@@ -10,8 +10,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from quakemesh.formats.toml_file import read_toml
-from quakemesh.gateway.config import GatewayConfig
+from quakemesh.gateway.config import GatewayConfig, read_gateway_config
 from quakemesh.gateway.server import run_gateway
 from quakemesh.service import run_service
 
@@ -24,7 +23,7 @@ def start_gateway(
     config_file: Annotated[Path, typer.Option("--config", help="The TOML file.")] = Path("gateway.toml"),
 ) -> None:
     """Run a gateway, which delivers alerts to subscribers. SIGUSR1 moves its pages away and stops it."""
-    config = read_toml(config_file, GatewayConfig)
+    config = read_gateway_config(config_file)
     # Only Linux balances connections over sockets that share a port.
     if config.worker_count is None and sys.platform == "linux":
         config = msgspec.structs.replace(config, worker_count=len(os.sched_getaffinity(0)))

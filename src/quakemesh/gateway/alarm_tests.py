@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import Counter
 from http import HTTPStatus
 from typing import Annotated
@@ -27,6 +28,8 @@ DELAY_S = 5.0
 WINDOW_S = 600
 COUNT_LIMITS = {"device": 3, "address": 30, "worker": 600}
 """For each `WINDOW_S`."""
+
+_DAY_S = 24 * 3600
 
 
 class AlarmTestGate:
@@ -61,7 +64,12 @@ class _NtfyTest(msgspec.Struct):
     language: str
 
 
-def add_ntfy_test_route(application: web.Application, config: NtfyAreasConfig, gate: AlarmTestGate) -> None:
+def add_ntfy_test_route(
+    application: web.Application, config: NtfyAreasConfig, gate: AlarmTestGate, worker_count: int
+) -> None:
+    daily_count_max = math.ceil(config.daily_test_count_max / worker_count)
+    recent_tests: TTLCache[object, None] = TTLCache(daily_count_max + 1, _DAY_S)
+
     async def send_test_alarm(request: web.Request) -> web.Response:
         try:
             test = msgspec.json.decode(await request.read(), type=_NtfyTest)
@@ -69,6 +77,9 @@ def add_ntfy_test_route(application: web.Application, config: NtfyAreasConfig, g
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise web.HTTPBadRequest(text=f"invalid test alarm: {error}") from error
         await gate.wait_for_turn(request, test.code)
+        if len(recent_tests) >= daily_count_max:
+            raise web.HTTPTooManyRequests(text="the gateway has reached ntfy_areas.daily_test_count_max")
+        recent_tests[object()] = None
         try:
             response, _ = await repeat_while_forbidden(lambda: _publish_test(config, test), config.token)
             problem = None if response.status == HTTPStatus.OK else f"status {response.status}"

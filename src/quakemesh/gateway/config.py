@@ -7,6 +7,8 @@ from typing import Annotated, Literal
 import msgspec
 from yarl import URL
 
+from quakemesh.errors import InputError
+from quakemesh.formats.toml_file import read_toml
 from quakemesh.gateway.texts import load_locales, validate_language
 from quakemesh.member.endpoint import MeshConfig
 from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY, Intensity
@@ -19,6 +21,8 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 Latitude = Annotated[float, msgspec.Meta(ge=-90, le=90)]
 Longitude = Annotated[float, msgspec.Meta(ge=-180, le=180)]
 MqttTopic = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]+(/[A-Za-z0-9_-]+)*\Z")]
+
+PUSH_FILE_NAME = "push.toml"
 
 _BROWSER_PUSH_SERVICES = (
     "https://fcm.googleapis.com",
@@ -154,6 +158,8 @@ class NtfyAreasConfig(Table, frozen=True):
     token: str | None = None
     topic_prefix: Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]{1,32}\Z")] = "quake"
     languages: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)] = tuple(load_locales())
+    daily_test_count_max: Annotated[int, msgspec.Meta(ge=0)] = 100
+    """For all workers together. Each test alarm uses the quota at ntfy.sh that iPhones' real alarms need."""
     alarm_intensity: Intensity = DEFAULT_ALARM_INTENSITY
 
     def __post_init__(self) -> None:
@@ -245,3 +251,15 @@ class GatewayConfig(Table, frozen=True):
             raise ValueError(
                 "[silent_test] needs [mesh]; add this gateway to its upstream's silent_test.urls"
             )
+
+
+def read_gateway_config(path: Path) -> GatewayConfig:
+    """Without a `[push]` table, the file that enrollment has written beside `path` applies."""
+    config, push_file = read_toml(path, GatewayConfig), path.with_name(PUSH_FILE_NAME)
+    if config.push is not None or not push_file.exists():
+        return config
+    push = read_toml(push_file, PushConfig)
+    try:
+        return msgspec.structs.replace(config, push=push)
+    except ValueError as error:
+        raise InputError(f"{push_file}: {error}") from error

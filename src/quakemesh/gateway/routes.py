@@ -69,7 +69,7 @@ def build_application(
     if config.push is not None:
         add_push_routes(application, config.push, RefusalMonitor(config.push, state, submit_order), test_gate)
     if config.ntfy_areas is not None:
-        add_ntfy_test_route(application, config.ntfy_areas, test_gate)
+        add_ntfy_test_route(application, config.ntfy_areas, test_gate, config.worker_count or 1)
     return application
 
 

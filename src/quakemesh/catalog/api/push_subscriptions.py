@@ -40,15 +40,13 @@ def _authenticate_gateway(handler: Callable[[web.Request, bytes], Awaitable[web.
 
     @functools.wraps(handler)
     async def handle_request(request: web.Request) -> web.Response:
-        authorization, token = (
-            request.headers.get("Authorization", ""),
-            request.app[CATALOG].config.gateway_token,
-        )
-        if not (token and authorization.startswith(AUTHORIZATION_PREFIX)):
+        authorization = request.headers.get("Authorization", "")
+        if not authorization.startswith(AUTHORIZATION_PREFIX):
             require_gateway(request)
             return await handler(request, await request.read())
+        tokens = request.app[CATALOG].gateway_tokens
         try:
-            box = verify_authorization(token, request.method, request.path_qs, time.time(), authorization)
+            box = verify_authorization(tokens, request.method, request.path_qs, time.time(), authorization)
             body = box.decrypt(await request.read()) if request.method == "PUT" else b""
         except (VerificationError, CryptoError) as error:
             raise web.HTTPUnauthorized(headers={"WWW-Authenticate": "Bearer"}, text=str(error)) from error

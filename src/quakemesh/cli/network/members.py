@@ -126,7 +126,7 @@ def register_key(
         write_member_config(path, enrollment)
         output_paths.append(path)
     print(f"Registered {node_id}. {PUBLICATION_NOTICE}")
-    file_names = f"{path} and vapid.pem" if enrollment.push else path
+    file_names = f"{path}, push.toml and vapid.pem" if enrollment.push else path
     print(f"Copy {file_names} into the directory that holds the member's key.")
 
 

@@ -1,0 +1,38 @@
+# Built-in siren outputs, site drills and notices
+
+## The problem
+
+In a trial by a model, a school could not use the network without a script. No sound shipped, the example command played the same file for a drill, and the smallest drill that sounded the school
+also sounded 16 of the 29 other sirens. Nothing could announce a drill.
+
+## Audio and relay
+
+The siren's executor already has the deadline check, the stop of the opposite command, the receipts and the restart rules. So the built-in outputs are a command too: a script that imports only built-in
+modules, writes the relay's file and starts `aplay`. An ALSA binding in the node would save most of the delay below, but adds a compiled dependency, and a hung sound card would hang the node.
+
+| `python -m benchmarks.siren_outputs`, 40 runs, ms | Median | Worst |
+|---|--:|--:|
+| Relay | 19.7 | 27.6 |
+| First sample at ALSA | 24.7 | 33.1 |
+| The same, interrupting a drill | 24.5 | 37.1 |
+
+The relay is an LED of the device tree. `gpioset` changed its syntax between the versions that Raspberry Pi OS ships, and a GPIO line is undefined once its process has exited.
+
+Speech needed three rules that a siren did not:
+
+- Two alarms must not play at once. A new one stops the last, and a lock makes the old run open the relay before the new one closes it. That order also makes the executor's repeat after 3 s unnecessary.
+- A drill must not replace a real alarm.
+- The executor holds a cancellation back for up to 5 minutes while another warning needs the siren. Spoken then, it would seem to cancel the real quake, so it is dropped.
+
+The six files are 8-bit, 16 kHz and 384 kB in all. Nobody has listened to them over a loudspeaker.
+
+## Site drills
+
+A small alarm area cannot select a site, since zones have centers on a 2 km grid. The drill therefore has an empty area, and digests of the sites' IDs in the alert's `extension`, so the mesh is unchanged.
+Gateways keep it from all subscribers: a webhook that sounds on `live` would otherwise sound for another school's drill, and a city's pages would each get a write. On a pilot of six nodes,
+the command's start was 0.46 s before the first audio sample (one run).
+
+## Notices
+
+A silent drill with an explanation would have needed no new code in the gateway, but every program and CAP receiver would have seen a live exercise. A notice is instead an explanation with the reserved
+ID `notice`. It keeps the signature, the route to chained gateways and the renewal after a rotation of the key.
