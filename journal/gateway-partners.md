@@ -12,7 +12,12 @@ A gateway watched one random gateway of each failure domain, so only the death o
 
 ## The design
 
-Each domain's list of URLs divides the interval from 0 to 1, and a page uses the gateways that contain one random point. So a gateway has about one partner in each other domain, and watches exactly those.
+A gateway's pages have their backups at its *partners*: three in each other domain, at 13%, 38% and 71% of the list past its own position. Those watch it. A stream that moves prefers a gateway that keeps this relation.
+
+**The first version was wrong.** It had one partner in each other domain, at the same position, so four gateways formed a closed group. The whole city's scenario kills four consecutive gateways, which were exactly such a group. 34,000 pages lost both
+streams, and up to 21,000 were alarmed 3 to 34 s late. They tried the group's other dead gateways first. Each group's 8,500 simulated pages then shared one process for their handshakes, and came back at about 250 a second, which real pages would not.
+Now no 16 consecutive gateways of 248 share a page. Any four share about a ninth of a gateway's pages for each pair that are partners. The average over random sets is the same in every design.
+A closed group also tied a slow host to the same three others. Nine partners split the backups into smaller batches, whose cost has not been measured.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -24,7 +29,7 @@ Each domain's list of URLs divides the interval from 0 to 1, and a page uses the
 
 In the next rehearsal, with the delayed reconnection and a third core for each host of simulated pages, the hosts' p99 after a domain's death was 1.0 to 2.6 s. The live gateways retransmitted under 2%.
 
-It has costs. A dead gateway's pages move to its partners, not to all gateways. A page whose first stream alone fails has a backup's priority for up to 30 s, and can say "Connecting" meanwhile.
+It has costs. A page whose first stream alone fails has a backup's priority for up to 30 s, and can say "Connecting" meanwhile.
 One whose first stream is broken without its knowledge is served in the reversed order.
 
 ## Opening the streams

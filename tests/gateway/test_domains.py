@@ -1,6 +1,7 @@
 """Failure domains, draining and the replay, without a browser."""
 
 import asyncio
+import itertools
 import json
 import random
 import time
@@ -16,8 +17,9 @@ from quakemesh.gateway.batch import Audience, Subscriber
 from quakemesh.gateway.config import DomainConfig, PageConfig
 from quakemesh.gateway.fanout import Fanout
 from quakemesh.gateway.listener import parse_stream_query
+from quakemesh.gateway.partners import assign_partners
 from quakemesh.simulation.cluster import page_streams
-from quakemesh.simulation.cluster.gateway_choice import Gateway, GatewayChoice, rank_gateways
+from quakemesh.simulation.cluster.gateway_choice import Gateway, GatewayChoice
 from support.gateway.domains import start_domains
 from support.gateway.network import LATITUDE, LONGITUDE, open_stream
 from support.waiting import cancel_task, wait_until
@@ -95,28 +97,57 @@ async def test_partner_that_cannot_warn_is_not_down_while_this_gateway_cannot_ei
 
 
 async def test_single_gateway_is_down_for_its_partners_only(start_gateway):
-    east, west = (await start_domains(start_gateway, east=2, west=4)).values()
+    east, west = (await start_domains(start_gateway, east=4, west=4)).values()
     await wait_for_down_urls(east[0], [])
-    await west[1].stop()
-    west[2].can_warn = False
-    await wait_for_down_urls(east[0], [west[1]])
-    await wait_for_down_urls(east[1], [west[2]])
-    await west[1].start()
+    await west[2].stop()
+    west[1].can_warn = False
+    await wait_for_down_urls(east[0], [west[2]])
+    await wait_for_down_urls(east[1], [west[1]])
+    await west[2].start()
     await wait_for_down_urls(east[0], [])
 
 
-@pytest.mark.parametrize("sizes", [(1, 1), (3, 3, 3), (2, 5, 3), (1, 4)])
-def test_backup_of_a_simulated_page_is_at_a_gateway_that_watches_its_first(sizes):
-    domains = [
-        [Gateway(None, f"d{row}", f"http://{row}-{i}") for i in range(n)] for row, n in enumerate(sizes)
+def create_choices(sizes, page_count):
+    """Return the domains, their gateways in turn, and the choices of `page_count` pages for each."""
+    urls = [tuple(f"http://{row}-{index}" for index in range(size)) for row, size in enumerate(sizes)]
+    partners, rng = assign_partners(urls), random.Random(0)
+    gateways = [
+        Gateway(url, f"d{url[7]}", url, partners[url])
+        for url in filter(None, itertools.chain(*itertools.zip_longest(*urls)))
     ]
-    tables = tuple(DomainConfig(items[0].domain, tuple(item.url for item in items)) for items in domains)
-    gateways = [item for items in domains for item in items]
-    # The rarest pair has a probability of 1/12.
-    pairs = {tuple(GatewayChoice(rank_gateways(item, domains)).current) for item in 500 * gateways}
+    choices = [GatewayChoice(rng.sample(gateways, len(gateways))) for _ in page_count * gateways]
+    return tuple(DomainConfig(f"d{row}", items) for row, items in enumerate(urls)), gateways, choices
+
+
+@pytest.mark.parametrize("sizes", [(1, 1), (3, 3, 3), (2, 9, 3), (1, 4), (8, 8, 8, 7)])
+def test_backup_of_a_simulated_page_is_at_a_gateway_that_watches_its_first(sizes):
+    tables, gateways, choices = create_choices(sizes, 200)
     for gateway in gateways:
         partner_urls = PageConfig(domain=tables, gateway_url=gateway.url).list_partner_urls()
-        assert set(partner_urls) == {first.url for first, backup in pairs if backup == gateway}
+        assert set(partner_urls) == {item.current[0].url for item in choices if item.current[1] == gateway}
+
+
+def test_few_dead_gateways_take_both_streams_of_few_pages_and_those_find_others():
+    _, gateways, choices = create_choices(4 * [62], page_count := 40)
+    rng, choices_by_first = random.Random(0), {gateway: [] for gateway in gateways}
+    for choice in choices:
+        choices_by_first[choice.current[0]].append(choice)
+
+    def list_lost(dead):
+        return [item for gateway in dead for item in choices_by_first[gateway] if item.current[1] in dead]
+
+    assert not any(list_lost(gateways[start : start + 16]) for start in range(len(gateways)))
+    assert max(len(list_lost(rng.sample(gateways, 4))) for _ in range(2000)) < page_count / 2
+    # With one gateway and all of its partners dead, each stream needs at most two attempts.
+    dead = [gateways[0], *(item for item in gateways if item.url in gateways[0].partners)]
+    for choice in (lost := list_lost(dead)):
+        for index in (0, 1, 0, 1):
+            if choice.current[index] in dead:
+                choice.record_failure(choice.current[index])
+                choice.current[index] = choice.find_alternative(index)
+        first, backup = choice.current
+        assert first not in dead and backup not in dead and backup.url in first.partners
+    assert len(lost) > page_count / 2
 
 
 def test_backups_of_a_live_partner_begin_where_that_one_ends():

@@ -12,6 +12,7 @@ from yarl import URL
 
 from quakemesh.gateway import drain, fanout
 from quakemesh.gateway.api import compute_version_key
+from quakemesh.gateway.partners import assign_partners
 from quakemesh.simulation.cluster.gateway_choice import Gateway, GatewayChoice
 from support.gateway.domains import start_domains
 from support.waiting import wait_until
@@ -42,7 +43,7 @@ window.setTimeout = (callback, ms) => setRealTimeout(callback, ms >= 30_000 ? ms
 RUN_CHOICES = """async (cases) => {
   const { GatewayChoice } = await import("./gateways.js");
   return cases.map(([pairs, steps]) => {
-    const choice = new GatewayChoice(pairs.map(([url, domain]) => ({ url, domain })));
+    const choice = new GatewayChoice(pairs.map(([url, domain, partners]) => ({ url, domain, partners })));
     return steps.map((index) => {
       choice.recordFailure(choice.current[index]);
       choice.current[index] = choice.findAlternative(index) ?? choice.current[index];
@@ -106,14 +107,25 @@ def open_domains(page, start_gateway):
     return open_page
 
 
-async def test_pages_spread_over_all_gateways_and_choose_partners_in_two_domains(page, gateway):
+async def test_pages_spread_over_all_gateways_and_never_use_one_domain_twice(page, gateway):
     await page.goto(gateway.url)
     domains = [{"name": name, "urls": [f"{name}1", f"{name}2"]} for name in "abc"]
     pairs = await page.evaluate(COUNT_CHOICES, {"domain": domains})
-    assert all(first[0] != backup[0] and first[1] == backup[1] for first, backup in pairs)
+    assert all(first[0] != backup[0] for first, backup in pairs)
     # 500 each, with a standard deviation of 20.
     for urls in zip(*pairs, strict=True):
         assert len(set(urls)) == 6 and all(urls.count(url) > 350 for url in set(urls))
+
+
+async def test_page_and_gateways_agree_on_the_partners(page, gateway):
+    urls = [
+        [f"{name}{index}" for index in range(size)]
+        for name, size in zip("abcd", (62, 100, 7, 1), strict=True)
+    ]
+    await page.goto(gateway.url)
+    script = 'async (settings) => (await import("./gateways.js")).rankGateways(settings, "")'
+    ranking = await page.evaluate(script, {"domain": [{"name": items[0], "urls": items} for items in urls]})
+    assert {item["url"]: set(item["partners"]) for item in ranking} == assign_partners(urls)
 
 
 async def test_simulated_pages_choose_as_the_page_does(page, gateway):
@@ -124,13 +136,17 @@ async def test_simulated_pages_choose_as_the_page_does(page, gateway):
             Gateway(url, rng.choice(names), url)
             for url in map("http://a:{}".format, range(rng.randint(1, 6)))
         ]
+        ranking = [
+            item._replace(partners=frozenset(other.url for other in ranking if rng.random() < 0.4))
+            for item in ranking
+        ]
         choice, results = GatewayChoice(ranking), []
         for index in (steps := rng.choices(range(len(choice.current)), k=8)):
             choice.record_failure(choice.current[index])
             choice.current[index] = choice.find_alternative(index) or choice.current[index]
             urls = [item.address for item in choice.current]
             results.append([urls, choice.find_preferred(index).address, choice.format_role(index)])
-        cases.append([list(map(list, ranking)), steps])
+        cases.append([[[item.url, item.domain, list(item.partners)] for item in ranking], steps])
         expected.append(results)
     await page.goto(gateway.url)
     assert await page.evaluate(RUN_CHOICES, cases) == expected

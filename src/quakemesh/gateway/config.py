@@ -9,6 +9,7 @@ from yarl import URL
 
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
+from quakemesh.gateway.partners import assign_partners
 from quakemesh.gateway.texts import load_locales, validate_language
 from quakemesh.member.endpoint import MeshConfig
 from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY, Intensity
@@ -87,21 +88,12 @@ class PageConfig(Table, frozen=True):
         return (*self.backup_urls, *(url for item in self.domain for url in item.urls))
 
     def list_partner_urls(self) -> list[str]:
-        """Return the gateways whose pages have their backups here.
-
-        Each domain's URLs divide the interval from 0 to 1. A page uses those that contain one random point.
-        """
+        """Return the gateways whose pages have their backups here."""
         domains = [[url.rstrip("/") for url in domain.urls] for domain in self.domain]
         if self.gateway_url is None or len(domains) == 1:
             return [url for urls in domains for url in urls]
-        (own_urls,) = (urls for urls in domains if self.gateway_url.rstrip("/") in urls)
-        index, count = own_urls.index(self.gateway_url.rstrip("/")), len(own_urls)
-        return [
-            url
-            for urls in domains
-            if urls is not own_urls
-            for url in urls[index * len(urls) // count : math.ceil((index + 1) * len(urls) / count)]
-        ]
+        own_url = self.gateway_url.rstrip("/")
+        return [url for url, partners in assign_partners(domains).items() if own_url in partners]
 
 
 class SilentTestConfig(Table, frozen=True):

@@ -1,7 +1,7 @@
 """Which gateways a simulated page's streams use: the port of `web/resident/gateways.js`."""
 
-import random
-from collections.abc import Sequence
+import itertools
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 from urllib.parse import quote
 
@@ -12,24 +12,18 @@ class Gateway(NamedTuple):
     address: Address
     domain: str | None = None
     url: str = ""
-
-
-def rank_gateways(first: Gateway, domains: Sequence[Sequence[Gateway]]) -> list[Gateway]:
-    """Return a random ranking that begins with `first` and its partners."""
-    siblings = next(gateways for gateways in domains if gateways[0].domain == first.domain)
-    point = (siblings.index(first) + random.random()) / len(siblings)
-    partners = [gateways[int(point * len(gateways))] for gateways in domains if gateways is not siblings]
-    others = list(set().union(*domains).difference(partners, [first]))
-    return [first, *random.sample(partners, len(partners)), *random.sample(others, len(others))]
+    partners: frozenset[str] = frozenset()
+    """The URLs of the gateways that watch this one."""
 
 
 class GatewayChoice:
     """`ranking` is the page's order of preference. `current` has the gateway of each stream."""
 
-    __slots__ = ("_has_domains", "_order", "_ranking", "current")
+    __slots__ = ("_failed", "_has_domains", "_order", "_ranking", "current")
 
     def __init__(self, ranking: Sequence[Gateway]) -> None:
         self._ranking = self._order = ranking
+        self._failed: frozenset[Gateway] = frozenset()
         self._has_domains = any(gateway.domain != ranking[0].domain for gateway in ranking)
         self.current = [ranking[0]]
         if len(ranking) > 1:
@@ -42,16 +36,28 @@ class GatewayChoice:
         return gateway.domain != other.domain if self._has_domains else gateway != other
 
     def find_preferred(self, index: int) -> Gateway:
-        return next(gateway for gateway in self._ranking if self.is_allowed(index, gateway))
+        allowed = (gateway for gateway in self._ranking if self.is_allowed(index, gateway))
+        first = next(allowed)
+        return (index and self._find_partner(index, itertools.chain([first], allowed))) or first
 
     def find_alternative(self, index: int) -> Gateway | None:
-        others = (gateway for gateway in self._order if gateway != self.current[index])
-        return next((gateway for gateway in others if self.is_allowed(index, gateway)), None)
+        others = [
+            item for item in self._order if item != self.current[index] and self.is_allowed(index, item)
+        ]
+        untried = (gateway for gateway in others if gateway not in self._failed)
+        return self._find_partner(index, untried) or next(iter(others), None)
+
+    def _find_partner(self, index: int, gateways: Iterable[Gateway]) -> Gateway | None:
+        """Return the first with which the backup's gateway would watch that of the first stream."""
+        if index == 0:
+            return next((item for item in gateways if self.current[1].url in item.partners), None)
+        return next((item for item in gateways if item.url in self.current[0].partners), None)
 
     def record_failure(self, failed: Gateway) -> None:
+        self._failed |= {failed}
         self._order = sorted(self._order, key=lambda item: (item == failed, item.domain == failed.domain))
 
     def format_role(self, index: int) -> str:
-        _, domain, url = self.current[0]
+        _, domain, url, _ = self.current[0]
         label = "" if domain is None else f"&first_url={quote(url, safe='')}"
         return "" if index == 0 else f"&backup=true{label}"

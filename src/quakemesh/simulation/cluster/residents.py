@@ -6,9 +6,9 @@ import datetime
 import gc
 import itertools
 import math
+import random
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple
@@ -21,12 +21,13 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from quakemesh.gateway.api import Area
 from quakemesh.gateway.config import DomainConfig, GatewayConfig, PageConfig, TlsConfig, UpstreamConfig
+from quakemesh.gateway.partners import assign_partners
 from quakemesh.gateway.server import run_gateway
 from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.types import BoolArray, FloatArray
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.compaction import pack_rows
-from quakemesh.simulation.cluster.gateway_choice import Gateway, rank_gateways
+from quakemesh.simulation.cluster.gateway_choice import Gateway
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
 from quakemesh.simulation.cluster.page_connection import AlertHandler
@@ -77,11 +78,13 @@ class ResidentGroup:
     async def run_clients(self) -> None:
         host, streams = self._host, self._streams
         gc.disable()  # A collection would count as latency.
-        members = host.plan.list_chained_gateways(self._member)
-        own_gateway, domains = _describe_gateway(host, members[0]), _group_gateways(host, members)
+        partners = assign_partners([domain.urls for domain in _list_domains(host)])
+        members = dict.fromkeys(host.plan.list_chained_gateways(self._member))
+        gateways = (_describe_gateway(host, member) for member in members)
+        own_gateway, *other_gateways = (item._replace(partners=partners[item.url]) for item in gateways)
         for index, position in enumerate(self._positions.tolist()):
             # A group consists of the pages whose random ranking begins with its gateway.
-            ranking = rank_gateways(own_gateway, domains)
+            ranking = [own_gateway, *random.sample(other_gateways, len(other_gateways))]
             streams.add_page(ranking, Area.from_position(*position), partial(self._create_handler, index))
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -155,19 +158,15 @@ def _describe_gateway(host: Host, member: int) -> Gateway:
     return Gateway(address, str(get_failure_domain(member)), "{}://{}:{}".format(scheme, *address))
 
 
-def _group_gateways(host: Host, members: Iterable[int]) -> list[list[Gateway]]:
-    domains = defaultdict(list)
-    for member in sorted(set(members)):
-        domains[get_failure_domain(member)].append(_describe_gateway(host, member))
-    return list(domains.values())
+def _list_domains(host: Host) -> tuple[DomainConfig, ...]:
+    urls = defaultdict(list)
+    for member in host.plan.chained_gateways:
+        urls[str(get_failure_domain(member))].append(_describe_gateway(host, member).url)
+    return tuple(DomainConfig(name, tuple(items)) for name, items in urls.items())
 
 
 def _build_page_config(host: Host, member: int) -> PageConfig:
-    domains = tuple(
-        DomainConfig(str(gateways[0].domain), tuple(gateway.url for gateway in gateways))
-        for gateways in _group_gateways(host, host.plan.chained_gateways)
-    )
-    return PageConfig(domain=domains, gateway_url=_describe_gateway(host, member).url)
+    return PageConfig(domain=_list_domains(host), gateway_url=_describe_gateway(host, member).url)
 
 
 async def run_chained_gateway(host: Host, member: int) -> None:

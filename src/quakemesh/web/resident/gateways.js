@@ -1,21 +1,29 @@
 // Which gateways a page's two streams use. `simulation/cluster/gateway_choice.py` is the port for simulated residents.
 
-/**
- * Return the gateways in this page's order of preference, which is random, so that no balancer is needed.
- * It begins with one gateway of each domain. Those are partners, which watch one another (`PageConfig.list_partner_urls`).
- */
+// As in `gateway/partners.py`.
+const PARTNER_OFFSETS = [0.13, 0.38, 0.71];
+
+/** Return the URLs of the gateways that watch number `index` of `siblings`, and so should hold its pages' backups. */
+function listPartners(domains, siblings, index) {
+  const partners = [];
+  for (const others of domains.filter((gateways) => gateways !== siblings)) {
+    const { length } = others;
+    for (let position = Math.floor((index * length) / siblings.length); position < ((index + 1) * length) / siblings.length; position++) {
+      partners.push(...PARTNER_OFFSETS.map((offset) => others[(position + Math.floor(offset * length)) % length].url));
+    }
+  }
+  return partners;
+}
+
+/** Return the gateways in this page's order of preference, which is random, so that no balancer is needed. */
 export function rankGateways(settings, ownUrl) {
   const shuffle = (items) =>
     items.map((item) => [Math.random(), item]).sort(([a], [b]) => a - b).map(([, item]) => item);
   const build = (url, domain) => ({ url: url.replace(/\/$/, ""), domain });
   const domains = (settings.domain ?? []).map(({ name, urls }) => urls.map((url) => build(url, name)));
-  if (domains.length > 0) {
-    const [first, ...others] = shuffle(domains.flat());
-    const siblings = domains.find((gateways) => gateways.includes(first));
-    const point = (siblings.indexOf(first) + Math.random()) / siblings.length;
-    const partners = new Set(domains.map((gateways) => gateways[Math.floor(point * gateways.length)]));
-    return [first, ...others.sort((a, b) => partners.has(b) - partners.has(a))];
-  }
+  const listed = domains.flatMap((gateways) =>
+    gateways.map((gateway, index) => ({ ...gateway, partners: listPartners(domains, gateways, index) })));
+  if (listed.length > 0) return shuffle(listed);
   // All gateways can share one list.
   const backupUrls = settings.backup_urls.filter((url) => new URL(url).href !== ownUrl);
   return [".", ...shuffle(backupUrls)].map((url) => build(url, null));
@@ -28,6 +36,7 @@ export class GatewayChoice {
   #ranking;
   /** The ranking, with the gateways that failed last at its end. */
   #order;
+  #failed = new Set();
   #hasDomains;
 
   constructor(ranking) {
@@ -43,16 +52,25 @@ export class GatewayChoice {
   }
 
   findPreferred(index) {
-    return this.#ranking.find((gateway) => this.isAllowed(index, gateway));
+    const allowed = this.#ranking.filter((gateway) => this.isAllowed(index, gateway));
+    return (index === 1 && this.#findPartner(index, allowed)) || allowed[0];
   }
 
   /** Return another gateway than the stream's own, or undefined. */
   findAlternative(index) {
-    return this.#order.find((gateway) => gateway !== this.current[index] && this.isAllowed(index, gateway));
+    const others = this.#order.filter((gateway) => gateway !== this.current[index] && this.isAllowed(index, gateway));
+    return this.#findPartner(index, others.filter((gateway) => !this.#failed.has(gateway))) ?? others[0];
+  }
+
+  /** Return the first of `gateways` with which the backup's gateway would watch that of the first stream. */
+  #findPartner(index, gateways) {
+    const [first, backup] = this.current;
+    return gateways.find((item) => (index === 0 ? item.partners?.includes(backup.url) : first.partners?.includes(item.url)));
   }
 
   /** The rest of its domain may have failed too. */
   recordFailure(failed) {
+    this.#failed.add(failed);
     const getRank = (gateway) => (gateway === failed ? 2 : Number(gateway.domain === failed.domain));
     this.#order = [...this.#order].sort((a, b) => getRank(a) - getRank(b));
   }
