@@ -28,3 +28,7 @@
 
 Every node holds the whole roster, which is 64 MB in memory and in each write to its storage card. An ordinary node now computes the coverage too. A request to the catalog still lists every block's hash, about 78 kB.
 Ten times the members also change ten times as often. Only a roster that is divided by district would end that, and a node verifies the picks and votes of any district.
+
+## The alert in virtual time
+
+`benchmarks.city_growth --nodes 380000 --origin-s 14 --end-s 19` was stopped at second 15 of 19, when it had used over 50 GB on a shared machine. It gave no result, so the load at this size is not measured on the present mesh.

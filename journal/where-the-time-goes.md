@@ -271,3 +271,75 @@ cores, which the gateways cannot use (`taskset`), so that the tunnels can run th
 
 The rehearsals left the question of density, and set the cluster's size. At 95 nodes a core, the two slowest of ten hosts were saturated and had all the late warnings, so the city gets 63 a core (600 cores).
 Each of the 64 gateway cores gets its own host, with a second core for the tunnel. The subscribers' hosts were saturated with 2 cores and not with 3, so they get 192.
+
+### The rehearsals
+
+| Commit | Layout | Result |
+|---|---|---|
+| b04c730 | `city.toml`, as above | p50 2.32 s, p99 4.48 s. Delivery by gateway host: 1.07 / 2.87 and 0.92 / 2.31 s where the tunnel shared the cores; 0.57 / 2.31 and 0.46 / 1.88 s where it did not. 11% of the segments were retransmitted. Idle heartbeats took 55% of the gateways' cores. 131 late warnings of nodes, and 3 slow alarms. |
+| b04c730 | `disaster`, 3,800 nodes in 992 processes, and real power losses of two hosts | **Failed** `no_missed_quake` (102 unwarned, 3,700 late) and `strong_shaking` (1,581). No pick was lost. Hosts were 81 to 97% busy in every quake, and 49% of the 36 million datagrams were relay requests, while up to 70% of the nodes were down. That led to the backoffs for silent peers. It has not been run again on real processes. |
+| 733f445 | Two quakes, 790 nodes; 8 gateway hosts with one core and another for the tunnel; 2 cores for each host of subscribers | 1.77 / 2.64 s. **3.26 / 5.77 s with a domain killed,** because a quarter of the pages reconnected just as the alarm was due. |
+| e735e43 | The same, with 3 cores for each host of subscribers, and postponed reconnections | 1.49 / 3.33 s, and 1.64 / 3.33 s with a domain killed. The tail was on hosts that lost a core or two to the hypervisor. |
+
+### The time, and the limit
+
+Commit `d84a6f7`, one run of `examples/city.toml` with the new seed 8301, on 204 machines. **It is not comparable with run 3 change by change:** the nodes had 600 cores instead of 384, the tunnels had 64 of their own,
+the subscribers had 192 instead of 128, and the quakes differ. The first rehearsal shows that the tunnels' cores alone halve the median delivery. Simulated pages now close a lost socket up to 30 s later than a browser would.
+The commit precedes the halving of the dense forecast ([alarm-model.md](alarm-model.md)), which probably adds 0.1 s.
+
+| First P to the alarm at intensity V or more | Run 3, seven quakes | Run 4, 14 quakes, 20.7 million alarms | Minimum | Limit |
+|---|--:|--:|--:|--:|
+| p50 / p90 / p99, s | 2.24 / 3.36 / 4.64 | **1.64 / 2.34 / 3.87** | 1.6 / - / 3.3 | 0.9 / - / 2.5 |
+| Until a version has the resident's alarm | 1.24 / 1.78 / 2.16 | 1.07 / 1.71 / 1.82 | | 0.6 / - / 2.0 |
+| Its delivery | 0.91 / 1.94 / 3.30 | 0.46 / 0.92 / 1.44 | 0.45 / - / 1.0 | 0.27 / - / 0.53 |
+| Alarmed after the S wave; never | 1.7%; 0.004% | 0.39%; 0.03% | 1% | |
+| Checks failed | 1 | **3** | 0 | |
+
+The run takes 1.8 and 1.5 times the limit, which is that of run 1's quakes.
+
+| Second | Quake | First alert | Version, p50 | Alarm, p50 / p99 | Fault |
+|--:|---|--:|--:|--:|---|
+| 80 | M6 finite | 0.77 | 1.26 | 1.71 / 2.63 | 8,000 nodes returned 2 s before |
+| 120 | M6.5 | 0.51 | 0.79 | 1.21 / **14.07** | Leader and five gateways killed |
+| 160 | M6.5 finite | 1.22 | 1.72 | 2.14 / 3.09 | |
+| 200 | M7 finite | 0.49 | 1.07 | 1.68 / 2.48 | |
+| 240 | M7 finite, outside | 1.87 | **3.76** | 4.08 / 5.03 | |
+| 280 | M6 | 0.71 | 1.06 | 1.50 / 2.74 | |
+| 320 | M6 finite | 0.48 | 0.74 | 1.25 / 2.29 | |
+| 360 | M6.5 | 0.49 | 0.96 | 1.26 / 2.22 | |
+| 400 | M6.5 finite | 1.40 | 1.71 | 2.21 / 3.79 | Leader and five gateways killed |
+| 440 | M7 finite | 0.49 | 0.97 | 1.30 / 2.28 | |
+| 480 | M7 finite, outside | 0.86 | 1.35 | 1.97 / 2.82 | |
+| 520 | M6 | 0.54 | 0.95 | 1.58 / 2.62 | Leader and a failure domain killed |
+
+The M4.2 alarmed 508,000 receivers needlessly, which is 24% of all. The M3 alarmed nobody.
+
+### Phases
+
+The median of 13 quakes, and the worst in parentheses. The shares are computing, sending, waiting for a core and waiting for input.
+
+| Phase finished, s | 50% | 90% | 99% | Last | Up to the 90%, the processes were | Why the last were last |
+|---|--:|--:|--:|--:|---|---|
+| Associators that proposed before the first alert | 0.70 (1.83) | 0.71 (1.85) | 0.71 (1.86) | 0.71 (1.86) | Associators: 14%, 1%, 5%, **80%** | No tail |
+| First alert at the nodes | 0.87 (2.03) | 0.99 (2.12) | 1.74 (4.24) | 30 (58) | Ordinary nodes: 10%, 1%, 10%, **78%** | Nodes that were offline |
+| A version has the resident's alarm | 1.07 (3.76) | 1.26 (3.82) | 1.26 (3.82) | 1.56 (3.82) | Aggregators: 12%, 1%, 15%, **72%**. Committee: 14%, 2%, 6%, **79%** | The shaking's growth |
+| The resident's gateway begins to deliver it | 1.13 (3.81) | 1.51 (4.01) | 2.04 (7.31) | 2.50 (12.3) | The two gateways in the mesh: 4%, 1%, 2%, 94% | Behind residents who are nearer to their S wave |
+| Residents alarmed | **1.68** (4.08) | **2.12** (4.61) | **2.63** (14.1) | 4.3 (35) | Chained gateways, four to a core: 12%, 6%, **64%**, 18% | Of the slowest 1%, 47% were on one host, and 22% had lost their first gateway. |
+| Hosts of residents with 99% alarmed | 2.23 (4.75) | 2.44 (4.95) | 3.15 (34.0) | 3.43 (34.3) | Their cores: 50% idle | Pages that had lost both streams |
+| Sirens alarmed | 1.23 (3.88) | 1.55 (4.04) | 2.40 (15.2) | 30 (58) | As for the first alert | As for the first alert |
+
+Disk waits were 1 to 2% of the cores' time on the nodes' hosts, and none on the gateways'. The hypervisor took 9% of the gateway hosts, which retransmitted 1.7% of their segments, the killed hosts' included.
+
+### What failed
+
+1. **Four dead gateways were one another's partners.** The scenario kills four consecutive gateways of 248, which were exactly one row of the four domains. 34,000 pages lost both streams. In the two quakes, 36,000 alarms came 3 to 34 s late,
+   and 4,800 pages had no warning. Together with the first outside quake, whose 190,000 alarms are 0.9% of all, that sets the p99. A partner's backups were cheap to watch, and I had not thought of the row when reviewing that design.
+2. **The catalog's main process was saturated** from the first large quake on. The storm's backlog took 134 s (target 60). 1,173 of 903,000 picks, all from the last 150 s, had not arrived 45 s after the end, which fails `durable`.
+   A poll of the public map every 2 s timed out 28 times at 5 s, so rescuers had no map within 10 s. For the two small quakes before the storm, it had most sites after 12 to 14 s.
+3. **Strong shaking on two patches of soft ground did not alarm,** which fails `strong_shaking` at 11 nodes. The M3 shook 34 nodes at intensity V, among hundreds within 2.5 km whose median was 3.7. The checker requires an alarm when four of the
+   eight nearest sites shake strongly. The rule requires 11 sites and a quarter of the neighborhood, because of buses and stolen keys. The two agree only in sparser networks. It is open, with a test that is expected to fail.
+   A repair could let a confirmed event's waves alarm a small zone from four sites; the area's format resolves about 3 km.
+4. **343 nodes were warned over 2 s after the first alert.** The ten that the report lists are on one host, in one quake. The rehearsal's saturated hosts looked the same, but this was not traced.
+5. 1,259 pages missed the M3 because their streams were still opening, until second 57.
+
+The run cost 308 core-hours, of which 60 passed before the machines could start it, and the rehearsals 45.
