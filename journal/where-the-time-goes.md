@@ -343,3 +343,8 @@ Disk waits were 1 to 2% of the cores' time on the nodes' hosts, and none on the 
 5. 1,259 pages missed the M3 because their streams were still opening, until second 57.
 
 The run cost 308 core-hours, of which 60 passed before the machines could start it, and the rehearsals 45.
+
+### After the repairs
+
+Two questions need several machines again, but not the whole city. Do pages keep a stream across machines when four consecutive gateways die, now that partners are scattered (an eighth of the gateways)?
+And does `disaster` pass on 3,800 real nodes, at the city's 63 nodes a core, now that traffic to silent peers backs off?
