@@ -11,10 +11,12 @@ from pathlib import Path
 import numpy as np
 import uvloop
 from msgspec.structs import replace
+from yarl import URL
 
 from quakemesh.gateway.config import NtfyAreasConfig
 from quakemesh.gateway.coverage import CoverageMap
 from quakemesh.gateway.outputs.ntfy_areas import format_topic_suffix, list_covered_areas
+from quakemesh.gateway.worker import raise_open_file_limit
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.seismology.geometry import KM_PER_DEGREE, compute_distance_km
 from quakemesh.seismology.types import Station
@@ -46,11 +48,29 @@ def compute_coverage(network, area_km2):
     return CoverageMap(roster).compute_coverage({})
 
 
+class Phone(asyncio.Protocol):
+    """It does not parse its stream, so that thousands leave the cores to the server."""
+
+    def __init__(self):
+        self.alarm_time = -math.inf
+
+    def data_received(self, data):
+        if b'"priority":5' in data:
+            self.alarm_time = time.monotonic()
+
+
+async def connect_phone(url, topic, stack):
+    transport, phone = await asyncio.get_running_loop().create_connection(Phone, URL(url).host, URL(url).port)
+    stack.callback(transport.abort)
+    transport.write(f"GET /{topic}/json HTTP/1.1\r\nHost: ntfy\r\n\r\n".encode())
+    return phone
+
+
 async def measure_alarms(options, directory):
     network = Network()
     coverage = compute_coverage(network, options.area_km2)
     async with contextlib.AsyncExitStack() as stack:
-        url = await stack.enter_async_context(run_ntfy(directory, **{"visitor-subscription-limit": 10_000}))
+        url = await stack.enter_async_context(run_ntfy(directory, **{"visitor-subscription-limit": 100_000}))
         config = NtfyAreasConfig(url, TOKEN)
         distances_km = {
             f"quake-{format_topic_suffix(area, language)}": compute_distance_km(
@@ -65,6 +85,9 @@ async def measure_alarms(options, directory):
                 subscribe_to_topics(url, topics[start : start + TOPICS_PER_CONNECTION])
             )
             for start in range(0, len(topics), TOPICS_PER_CONNECTION)
+        ]
+        phones = [
+            await connect_phone(url, topics[index % len(topics)], stack) for index in range(options.phones)
         ]
         gateways = [Gateway(network, ntfy_areas=config) for _ in range(options.gateways)]
         for gateway in gateways:
@@ -91,6 +114,11 @@ async def measure_alarms(options, directory):
                 f"first {first_s:.3f} s, all within 10 km {nearest_s:.3f} s, "
                 f"median {median_s:.3f} s, last {last_s:.3f} s"
             )
+            if phone_delays_s := [
+                phone.alarm_time - start_time for phone in phones if phone.alarm_time > start_time
+            ]:
+                median_s, p99_s = np.quantile(phone_delays_s, [0.5, 0.99])
+                print(f"  {len(phone_delays_s)} phones alarmed: p50 {median_s:.2f} s, p99 {p99_s:.2f} s")
 
 
 def main():
@@ -98,6 +126,8 @@ def main():
     parser.add_argument("--area-km2", type=float, default=1400)
     parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--alarms", type=int, default=5)
+    parser.add_argument("--phones", type=int, default=0, help="Further subscribers, spread over the topics.")
+    raise_open_file_limit(100_000)
     with tempfile.TemporaryDirectory() as directory:
         uvloop.run(measure_alarms(parser.parse_args(), Path(directory)))
 
