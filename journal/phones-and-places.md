@@ -45,6 +45,7 @@ With one alarm for each warning, a resident who dismissed the school's alarm hea
 | | s |
 |---|--:|
 | As shipped | 0.32-0.54 |
+| With 15,000 further subscribers | 0.46-0.76 |
 | Without the server's write-ahead log | 0.65-0.76 |
 | Without the template by which the server refuses an expired alarm | 0.22-0.35 |
 
