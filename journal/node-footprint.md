@@ -127,3 +127,9 @@ The ordinary node's peak exceeded 64 MiB in one of the three later runs (64.2).
 After ten quakes (seed 6401), an associator has 74.2 MiB resident and 44.5 private, and an ordinary node 62.5 and 34.8. The associator also has 2 MiB more of NumPy and OpenBLAS
 resident, which its detector runs. So even a detector without any state would reach 64.5 MiB. Importing the node's modules adds 37.5 MiB: NumPy 12.3, `asyncio` with
 OpenSSL 7.4 and msgspec 3.1. No import that a node could do without has over 0.4 MiB. The target therefore needs a node without NumPy or without OpenSSL, and remains missed.
+
+A later profile found that `np.union1d` and `np.intersect1d` imported `numpy.ma` in an associator's first quake, which took 34 ms under the profiler, on the way to the first alarm. A test now forbids any import during a quake.
+Without it, an associator has 68.4 MiB when idle and 72.7 after one quake, and an ordinary node 59.4 and 61.8 (seed 6401, one run).
+
+Nor can the detector halve an associator's CPU time. In the first 3 s of an M6.5 among 2,000 nodes (`virtual_campaign.py` seed 800, without sockets), an associator used 380 to 490 ms. Receiving and storing 1,705 summaries took 42% of that,
+agreeing on their records 12%, the shaking field 7% and the detector 30%. The detector ran only 18 fits and 7 updates of the source, and no function in it has over 3%. The cost follows the number of summaries.
