@@ -68,3 +68,20 @@ The class is a bus of 30 nodes among 400, 0.5 to 2.2 s ahead of the P wave, in t
 | **Fitted to hard bursts at equal latency (kept)** | 3 | 14 | 3 | 0.469 s |
 
 With a fit that lowered hard bursts by 4, the seed's false alerts came 0.2 s later, and remained. **It is still open.** The model would need evidence that a bus cannot give, such as its polarization in real records.
+
+## The bus becomes the event, and the quake a second one
+
+In seeds 1781 and 29609, such a bus was confirmed together with a few true picks, so the event had the onset and position of the bus. The P wave, 2.4 and 1.3 s later, then fitted none of its phases, and the score of separation gave it a
+second ID. An earlier rule had covered this, and the score's training cases have no such event. Any change in timing hides or shows these seeds, so the class forces it: the threshold is 9 lower until the first confirmation.
+
+A wave now shares the ID of an event that began under 2.5 s earlier, if 60% of the picks of that event's first second, and at least ten in all, lie within the reach of one burst.
+
+| Condition | Second IDs in 160 such cases | The two seeds, on the commit where they failed |
+|---|--:|---|
+| None | 6 | Both fail |
+| Half of all the event's picks lie in one neighborhood | 3 | Not run |
+| 60% of those of its first 1.5 s | 0 | 29609 fails, since true picks follow its bus within 0.9 s |
+| **60% of those of its first second (kept)** | 0 | Both pass |
+
+The conditions were chosen on these cases. With the travel time between the onsets added to the 2.5 s, the rule absorbed the second quake in 2 of 25 `pair` cases at 80 to 300 nodes. Without it, it applies to none of those, nor to 25 `doublet` and 25
+`foreshock` cases. A real second quake within 2.5 s of a weak, local first one shares its ID. The test is `tests/seismology/test_burst_as_onset.py`.

@@ -31,13 +31,14 @@ _RUPTURE_DECADES_PER_MAGNITUDE = 0.45
 _RUPTURE_VELOCITY_KM_S = 3.0
 _GROWING_SHARE_MIN = 0.8
 _UPDATE_DELAY_S = 0.5
+_BURST_LEAD_S_MAX = 2.5
 
 
 def is_explained(
     model: Model, sites: SiteMap, picks: PickBuffer, track: Track, quakes: Sequence[KnownQuake]
 ) -> bool:
     """Return whether one of `quakes` can have caused the picks of `track`, even after a clock step."""
-    rules = (_is_in_rupture, _continues_lost_p_wave, _was_overtaken)
+    rules = (_is_in_rupture, _continues_lost_p_wave, _was_overtaken, _follows_burst)
     if any(rule(quake, track) for quake in quakes for rule in rules):
         return True
     for clock_step_s in {0.0, track.clock_error_s}:
@@ -54,6 +55,15 @@ def _was_overtaken(quake: KnownQuake, track: Track) -> bool:
     """Return whether `track` may be earlier noise, which the shaking of `quake` has made seem to grow."""
     arrivals, times = quake.site_arrivals[track.site_has_pick], track.site_times[track.site_has_pick]
     return bool(np.mean((times < arrivals) & (arrivals < track.start_time - _UPDATE_DELAY_S)) > 0.5)
+
+
+def _follows_burst(quake: KnownQuake, track: Track) -> bool:
+    """Return whether `track` may be the P wave of `quake`, which was confirmed on a burst just ahead of it.
+
+    Its onset and hypocenter are then those of the burst, so the score would take that P wave for a new quake.
+    """
+    lead_s = track.onset.time - get_onset(quake.solution).time
+    return quake.track is not None and 0 < lead_s < _BURST_LEAD_S_MAX and quake.track.may_begin_with_burst()
 
 
 def _is_in_rupture(quake: KnownQuake, track: Track) -> bool:

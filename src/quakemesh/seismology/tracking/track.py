@@ -20,6 +20,7 @@ from quakemesh.seismology.association.site_map import SMALL_SITE_COUNT, SiteMap,
 from quakemesh.seismology.association.wave import Wave, WaveData
 from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import search_wave, select_evenly, thin_data
+from quakemesh.seismology.classification.extent import assign_bursts
 from quakemesh.seismology.classification.shaking import sample_shaking
 from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.picking.amplitude import UPDATE_DURATIONS_S
@@ -63,6 +64,10 @@ _RELOCATION_ROW_RATIO = 1.5
 _RELOCATION_EVIDENCE_RATIO = 1.25
 # An onset can be this early, if noise just ahead of the wave was taken for its first picks.
 _ONSET_LEAD_S_MAX = 2.5
+# Within this time, a P wave has passed several times as many sites as a burst can reach.
+_BURST_SPREAD_S = 1.0
+_BURST_SITE_COUNT_MIN = 10
+_BURST_SHARE_MIN = 0.6
 _SLOWEST_P_VELOCITY_KM_S = 5.0
 _PICK_DELAY_S = 0.2
 _DECISION_S_MAX = 0.75
@@ -232,6 +237,13 @@ class Track:
     def has_lost_first_sites(self) -> bool:
         """Return whether none of the sites with the earliest picks of this wave is live."""
         return not self._sites.is_live[self.site_times.argsort()[:QUORUM_SITE_COUNT]].any()
+
+    def may_begin_with_burst(self) -> bool:
+        """Return whether one large burst can have caused most of the picks that follow the onset."""
+        sites = np.flatnonzero(self.site_times < self.onset.time + _BURST_SPREAD_S)
+        if not _BURST_SITE_COUNT_MIN <= len(sites) < self._sites.site_count / 2:
+            return False
+        return bool(np.mean(assign_bursts(self._sites, sites) == 0) >= _BURST_SHARE_MIN)
 
     def measure_s_delay_s(self, later_arrivals: FloatArray) -> float:
         """Return the median time from P to S, or infinity if no S wave was picked before `later_arrivals`."""
