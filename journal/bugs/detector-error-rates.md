@@ -67,3 +67,24 @@ The current figures are from 98bf646, and [the results](../../docs/detection-res
 | Random picks of ten keys | 10 of 64 | 11 of 64 | See above. The variant with a quake's values was not run again |
 
 Ridgecrest's picks (earlier 423 of 469) were not replayed again. Italy's recall fell from 509 to 505 of 522.
+
+## Against release 07bd3b8
+
+Each version generated the cases with its own picker, from the same seeds: `decision.evaluate` with 300 `general` seeds from 1500000, and 130 of `coda-noise` from 1700000. Now is d4fbe57.
+
+| | 07bd3b8 | Now |
+|---|--:|--:|
+| Live noise cases that alert, of 4,144 | 17 | 17 |
+| Picks files, of 1,105 | 26 | 25 |
+| Bursts in a coda that become a second event, of 218 | 1 | 0 |
+| Any noise in a coda, of about 930 | 7 | 5 |
+| First quakes late or missed, of 1,211 | 25 | 25 |
+| Second quakes late or missed, of 389 | 111 | 78 |
+
+So false alerts have not increased, although counts this small would not show a rise by half. With the updates of a warned mesh, 5 of 913 noises in a coda alert, as at 98bf646.
+
+**Recall on real picks files has fallen:** Italy from 509 at the release and 505 at 98bf646 to 480 of 522, and Ridgecrest from 423 to 395 of 469. The cause is the two later fits of the score of separation (a029f08 and 1d97ca6), which now absorbs more small quakes of a swarm: with the
+separation weights of 98bf646 Italy has 504 and one split, and with the earlier decision weights 479. Those fits removed further IDs in generated files, so they were not reverted. **This is open.** A fit needs real swarms among its cases.
+
+The two rates for swarms were measured on ordinary cases of the generators in `test_partition_sides.py` and `test_backlog.py`, from seed 1700000. Sides of 8 to 13 nodes warned in time of all 299 quakes that were due. Of 200 takeovers
+from 3 s before to 8 s after the second quake, 1 missed it. The selection of hard cases behind the earlier 8 of 960 was not repeated.

@@ -17,5 +17,6 @@
 - **A wrong guess:** the false alert of seed 86001134 vanished with this fix, and returned with later changes. Three associators that have tracked the quake from its start confirm 17 picks
   7 s after its onset. So that is [noise in a coda](noise-in-a-coda.md), and the seed still fails.
 - **A fault of the fix:** a late node that was enrolled during a quake raised a `KeyError` in the kept detector, which now ignores it.
+- **What a rebuilt detector still loses** is the learned noise rate of each site. The benchmarks of false alerts start without those, so their rates already include that.
 - **Cost:** a node that is enrolled or moved during a swarm counts only after a minute without a quake.
 - **Test:** `tests/mesh/test_roster_during_quake.py`, and the tests of a reset in `tests/mesh/test_membership.py`, one case of which is expected to fail.
