@@ -103,7 +103,7 @@ Each mode was disabled in turn. The table has the mean seconds from the qualifyi
 | `is_prompt`, replaced by the absence of congestion | 0.43 | 0.42 | 0.89 |
 
 The last two gain nothing there, but do in the networks for which they were written, so they stay. Without both, the alert of 24 scattered fragments of 3 to 10% took 0.52 s instead of 0.51 s on average,
-and five of the ten with 400 nodes took 0.06 to 0.09 s longer. Without `is_prompt`, the alert of dense seed 801, whose aggregators are killed, took 0.72 s instead of 0.52 s, with 27% more datagrams (one run each).
+and five of the eleven with 400 nodes took 0.06 to 0.09 s longer. Without `is_prompt`, the alert of dense seed 801, whose aggregators are killed, took 0.72 s instead of 0.52 s, with 27% more datagrams (one run each).
 
 ## Dense faults
 
