@@ -80,5 +80,6 @@ The real-process run was not repeated here. With 1,200 homes in virtual time and
 | Whole city: five nodes were warned 4.2 to 8.6 s after their dropout ended | Probably this: load stretches a timeout to 10 s, no digest went to a member that was still awaited, and the repair then took three hops. A test reproduces it. | A member that is silent for 2 s gets the certificate itself. |
 | Whole city: four more were 0.0 to 0.1 s late | They, and four of the five, ran on one machine whose cores were 89 to 94% busy before the quake. | None |
 | Seed 1071000019: one side's alarm never widened | Committee members with failed links kept a relay that the partition had cut off, and never probed for another. | A suspect is always probed indirectly. |
+| Seed 5000000463: a home was warned 2.4 s late | All its relays were cut off, its first copy was lost, and the busy aggregator's retries took only the relays in turn. | A direct path that worked lately is always used too. |
 
 The pushed epochs exposed an accident: the second of two failed committee members had been replaced at once only because the witnesses still lacked the new epoch. A joint failure is now remembered.

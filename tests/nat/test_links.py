@@ -105,6 +105,17 @@ def test_relayed_path_uses_one_relay_until_an_answer_is_overdue(members):
     assert send_ping() == {TARGET, *RELAYS}
 
 
+def test_busy_sender_keeps_using_a_direct_path_after_a_loss(members):
+    links, targets = members.links[SENDER], []
+    links.receive_datagram(encode_datagram(TARGET, SENDER, Ping()), ROSTER.get_address(TARGET))
+    for _ in range(20):
+        fill_uplink(members, SENDER)
+        links.send_message(TARGET, Ping(), needs_ack=True)
+        targets.append(TARGET in {datagram.peer for datagram in members.take_outbox(SENDER)})
+        members.advance_clock(0.11)
+    assert all(targets)
+
+
 def test_copies_of_probes_for_a_silent_peer_back_off(members):
     counts = []
     for _ in range(40):

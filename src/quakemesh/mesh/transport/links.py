@@ -145,18 +145,20 @@ class Links:
             self.table.send_payload(link.peer, link.unconfirmed_address, payload, message_type)
 
     def _send_on_paths(self, link: Link, payload: bytes, message_type: str) -> None:
-        """Only the first path is certain to be used. The others carry copies while their uplinks are idle."""
+        """The first path is always used, and so is a direct one that worked lately: one loss is likelier
+        than its failure. The others carry copies while their uplinks are idle.
+        """
         paths, now = self._select_paths(link), self._clock.monotonic
         if message_type in _PROBE_TYPES and (wait_s := now - link.unanswered_since) > _COPY_WAIT_S_MAX:
             # The peer has probably failed, so the copies back off exponentially.
             if now - link.copied_time < wait_s / 2:
-                del paths[1:]
+                paths[1:] = [relay for relay in paths[1:] if relay is None and link.has_direct_path(now)]
             else:
                 link.copied_time = now
         for index, relay in enumerate(paths):
             if relay is not None:
                 self._relay.send_request(frames.RelayRequest(link.peer, payload, False, index > 0), [relay])
-            elif not index or self.table.uplink.is_idle:
+            elif not index or link.has_direct_path(now) or self.table.uplink.is_idle:
                 self._send_directly(link, payload, message_type)
 
     def _select_paths(self, link: Link) -> list[int | None]:
