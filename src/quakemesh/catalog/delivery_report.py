@@ -1,7 +1,7 @@
 """Who was alarmed of an event, and when, by area and channel. See docs/delivery.md."""
 
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -24,8 +24,8 @@ from quakemesh.seismology.ground_motion import predict_shaking
 from quakemesh.seismology.types import StationTable
 
 CHANNELS = ("siren", "page", "push")
-PUBLIC_SIREN_COUNT_MIN = 3
-"""With fewer in an area, its figures would describe one host."""
+PUBLIC_SITE_COUNT_MIN = 3
+"""With sirens at fewer sites of an area, its figures would describe one host."""
 
 _AREA_COUNT_MAX = 4096
 
@@ -39,6 +39,8 @@ class _Sample(NamedTuple):
     outcome: str
     time: float
     weight: int = 1
+    site_index: int | None = None
+    is_timed: bool = True
 
 
 class ChannelReport(msgspec.Struct, frozen=True):
@@ -91,12 +93,12 @@ def build_delivery_report(
         )
         for item in select_resident_receipts(connection, (event.event_id, *event.linked_event_ids))
     ]
+    if not is_operator:
+        samples = _hide_lone_sirens(samples)
     area_samples: defaultdict[_AreaKey, list[_Sample]] = defaultdict(list)
     for sample in samples:
         area_samples[sample.area].append(sample)
     reported_keys = sorted(filter(None, area_samples), key=lambda key: -len(area_samples[key]))
-    if not is_operator:
-        reported_keys = [key for key in reported_keys if _hide_sirens(area_samples[key])]
     network_keys = _list_network_areas(roster)
     centers = {
         key: (round(key[0] * PUBLIC_AREA_DEGREES, 2), round(key[1] * PUBLIC_AREA_DEGREES, 2))
@@ -116,7 +118,7 @@ def build_delivery_report(
         AreaReport(
             *centers[key],
             round(float(compute_area_intensity(alarm_area, *centers[key])), 1),
-            summarize_channels(area_samples[key] if is_operator else _hide_sirens(area_samples[key])),
+            summarize_channels(area_samples[key]),
         )
         for key in sorted({*network_keys, *reported_keys[:_AREA_COUNT_MAX]})
     ]
@@ -142,9 +144,17 @@ def _list_network_areas(roster: Roster) -> set[tuple[int, int]]:
     return {key for row, column in corners for key in itertools.product((row, row + 1), (column, column + 1))}
 
 
-def _hide_sirens(samples: list[_Sample]) -> list[_Sample]:
-    others = [sample for sample in samples if sample.channel != "siren"]
-    return samples if len(samples) - len(others) >= PUBLIC_SIREN_COUNT_MIN else others
+def _hide_lone_sirens(samples: list[_Sample]) -> list[_Sample]:
+    """Keep only their outcome. Their times would give their distance from the quake, even in the totals."""
+    site_counts = Counter(
+        area for area, _ in {(item.area, item.site_index) for item in samples if item.channel == "siren"}
+    )
+    return [
+        item._replace(area=None, is_timed=False)
+        if item.channel == "siren" and site_counts[item.area] < PUBLIC_SITE_COUNT_MIN
+        else item
+        for item in samples
+    ]
 
 
 def _select_siren_samples(
@@ -173,7 +183,7 @@ def _select_siren_samples(
         else:
             continue
         area = _find_area(stations.latitude.item(index), stations.longitude.item(index))
-        samples.append(_Sample("siren", area, outcome, time))
+        samples.append(_Sample("siren", area, outcome, time, site_index=stations.site_index.item(index)))
     return samples
 
 
@@ -186,7 +196,7 @@ def _summarize_samples(
     counts: defaultdict[str, int] = defaultdict(int)
     for sample in samples:
         counts[sample.outcome] += sample.weight
-    sounded = [sample for sample in samples if sample.outcome == "sounded"]
+    sounded = [sample for sample in samples if sample.outcome == "sounded" and sample.is_timed]
     warnings = [(s_times[sample.area] - sample.time, sample.weight) for sample in sounded if sample.area]
     return ChannelReport(
         len(samples) - counts["unknown"],

@@ -10,7 +10,7 @@ from quakemesh.protocol.delivery_receipts import SirenReceipt
 from quakemesh.protocol.health import Activity, Health
 from quakemesh.protocol.orders import sign_drill
 from quakemesh.seismology.ground_motion import predict_shaking
-from support.catalog.network import OPERATOR_TOKEN, SOLUTION
+from support.catalog.network import GRID_STATIONS, OPERATOR_TOKEN, SOLUTION, Network
 
 AREA = (37.9, -122.1)
 
@@ -117,6 +117,21 @@ async def test_drill_of_one_site_expects_only_its_siren(sqlite_network):
         await upload_siren_health(network, node_index, intensity=1.0)
     report = await network.fetch_json("/v1/events/a/delivery")
     assert report["channels"]["siren"]["unknown_count"] == 1
+
+
+async def test_sirens_of_one_site_have_no_public_area_or_time(tmp_path):
+    network = Network(
+        tmp_path,
+        [replace(item, site_id="school") if n in (1, 2, 5) else item for n, item in enumerate(GRID_STATIONS)],
+    )
+    async with network.serve_catalog():
+        time_ms = round(1000 * (await add_event(network)).origin_time) + 2250
+        for node_index in (1, 2, 5):
+            await upload_siren_health(network, node_index, SirenReceipt("a", "sounded", time_ms))
+        report = await network.fetch_json("/v1/events/a/delivery")
+    totals = report["channels"]["siren"]
+    assert (totals["sounded_count"], totals["delay_s"], totals["warning_s"]) == (3, None, None)
+    assert not any(area["channels"]["siren"] for area in report["areas"])
 
 
 async def test_receipts_are_bounded_for_each_event(sqlite_network, monkeypatch):
