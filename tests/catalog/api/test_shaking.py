@@ -90,6 +90,11 @@ def test_upload_clears_a_silent_node_only_if_it_follows_the_missing_update(tmp_p
     assert np.isfinite(peaks.silence_time[0]) == is_silent
 
 
+async def test_weak_shaking_stays_measured_when_its_updates_stop(network):
+    await send_report(network, [(index, 0.02, 6, OVERDUE) for index in range(4)])
+    assert list_cells(await network.fetch_json(GRID_PATH, OPERATOR_TOKEN))[0]["site_count"] == 4
+
+
 async def test_replica_that_failed_early_hides_no_later_peak_and_silences_no_site(network):
     await send_report(network, [(index, 2.0, 12, ENDED) for index in range(4)], sender=1, report_s=14)
     await send_report(network, [(index, 0.2, 2, OVERDUE) for index in range(4)], sender=2, report_s=20)

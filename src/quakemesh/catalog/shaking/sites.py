@@ -29,6 +29,8 @@ from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Soluti
 
 _S_TIME_ERROR_S = 1.0
 _S_RISE_S = 2.0
+_WEAK_PEAK_M_S2_MAX = 0.1
+"""Weaker shaking can sink into the noise, which ends its updates without a last one."""
 _UPDATE_INTERVAL_S_MAX = float(max(np.diff(DECAY_UPDATE_DURATIONS_S))) + 1.0
 _UPDATE_DELAY_S_MAX = 4.0
 _REPORT_DELAY_S_MAX = 20.0
@@ -117,7 +119,9 @@ def merge_reports(
     due_times = np.maximum(end_times, s_times) + _UPDATE_INTERVAL_S_MAX
     is_lost = ~has_ended & (report_times > due_times + _UPDATE_DELAY_S_MAX)
     is_lost |= states == PeakState.OVERDUE
-    is_measured = has_ended | (~is_lost & (end_times > s_times + _S_RISE_S))
+    has_s_wave = end_times > s_times + _S_RISE_S
+    is_lost &= ~(has_s_wave & (peaks < _WEAK_PEAK_M_S2_MAX))
+    is_measured = has_ended | (has_s_wave & ~is_lost)
     s_peaks, p_peaks = (
         compute_peak_acceleration(relation, solution.magnitude, distances_km, solution.depth_km)
         for relation in (S_HORIZONTAL_SOIL, P_VERTICAL_SOIL)
