@@ -11,6 +11,7 @@ import contextlib
 import os
 import resource
 import secrets
+import statistics
 import tempfile
 import time
 from pathlib import Path
@@ -55,25 +56,42 @@ async def send_requests(port, requests):
             requests.append(request)
 
 
+async def poll_events(network, durations_s):
+    while True:
+        await asyncio.sleep(0.5)
+        start_time = time.monotonic()
+        await network.fetch_json("/v1/events")
+        durations_s.append(time.monotonic() - start_time)
+
+
 async def measure_uploads(network, process, requests, connection_count):
     await wait_until(network.is_healthy)
+    await asyncio.sleep(3)  # The workers start.
     count, start_time, start_cpu_s = len(requests), time.monotonic(), sum(process.cpu_times()[:2])
+    read_durations_s = []
+    reader = asyncio.create_task(poll_events(network, read_durations_s))
     await asyncio.gather(*(send_requests(network.config.port, requests) for _ in range(connection_count)))
+    reader.cancel()
+    print(f"a query: median {statistics.median(read_durations_s):.2f} s, worst {max(read_durations_s):.2f} s")
     duration_s, cpu_s = time.monotonic() - start_time, sum(process.cpu_times()[:2]) - start_cpu_s
     child_s = sum(
         sum(item.cpu_times()[:2]) for item in process.children() if "review" not in item.cmdline()[-1]
     )
     print(
         f"{count / duration_s:.0f} uploads/s, {1000 * cpu_s / count:.2f} ms each in the main process, "
-        f"and {1000 * child_s / count:.2f} ms in its child"
+        f"and {1000 * child_s / count:.2f} ms in its children"
     )
 
 
-def main(node_count: int = 20_000, connection_count: int = 2000):
+def main(node_count: int = 20_000, connection_count: int = 2000, worker_count: int | None = None):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     client_core, *catalog_cores = sorted(os.sched_getaffinity(0))
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
-        network = Network(Path(directory), generate_city(node_count, "citywide", 1).stations)
+        network = Network(
+            Path(directory),
+            generate_city(node_count, "citywide", 1).stations,
+            upload_worker_count=worker_count,
+        )
         requests = [encode_request(network, index, time.time()) for index in range(node_count)]
         os.sched_setaffinity(0, catalog_cores or [client_core])
         process = psutil.Process(start_catalog(stack, network).pid)

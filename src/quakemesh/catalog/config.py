@@ -30,6 +30,8 @@ class CatalogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     """The console shows a node as offline after this long without an upload. Nodes report every 300 s."""
     waveform_gib_max: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 20.0
     """The space for the samples of recordings, of which each member has an equal share."""
+    upload_worker_count: Annotated[int, msgspec.Meta(ge=0, le=64)] | None = None
+    """Processes that receive uploads. By default a large network has up to three, if it has the cores."""
     facilities_file: Path | None = None
     """A CSV file of the facilities that the map of shaking ranks. It is read again for each map."""
     tls: TlsConfig | None = None

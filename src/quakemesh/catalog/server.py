@@ -40,6 +40,7 @@ from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.catalog.roster_history import record_roster
 from quakemesh.catalog.shaking.facilities import read_facilities
 from quakemesh.catalog.tls import follow_certificate, load_tls_context
+from quakemesh.catalog.upload_workers import UploadWorkers
 from quakemesh.errors import InputError
 from quakemesh.http.server import serve_application
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
@@ -67,17 +68,22 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
         catalog = Catalog(config, roster_file.roster, database)
         catalog.keys = roster_file.reload_keys()
         uploads = UploadService(catalog)
+        workers = UploadWorkers(catalog, uploads.apply_worker_upload)
         upload_routes = [
             web.post(UPLOAD_PATH, uploads.post_upload),
         ]
         app = build_app(catalog, [*upload_routes, *extra_routes])
         tls = None if config.tls is None else (config.tls.port, load_tls_context(config.tls))
-        async with serve_application(app, config.host, config.port, tls), asyncio.TaskGroup() as tasks:
+        async with (
+            serve_application(app, config.host, config.port, tls, workers.hand_over),
+            asyncio.TaskGroup() as tasks,
+        ):
             if config.tls and tls:
                 tasks.create_task(follow_certificate(config.tls, tls[1]))
             logger.info("serving on http://%s:%d", config.host, config.port)
             tasks.create_task(uploads.run_commits())
-            tasks.create_task(_watch_roster(catalog, roster_file, uploads))
+            tasks.create_task(_watch_roster(catalog, roster_file, uploads, workers))
+            tasks.create_task(workers.run())
             tasks.create_task(_maintain_reserve(config))
             tasks.create_task(_retry_audit_log(catalog))
             tasks.create_task(supervise_review(config))
@@ -123,14 +129,19 @@ async def _handle_database_errors(request: web.Request, handler: Handler) -> web
         raise web.HTTPServiceUnavailable(text="the database is unavailable") from error
 
 
-async def _watch_roster(catalog: Catalog, roster_file: RosterFile, uploads: UploadService) -> None:
+async def _watch_roster(
+    catalog: Catalog, roster_file: RosterFile, uploads: UploadService, workers: UploadWorkers
+) -> None:
     while True:
         await asyncio.sleep(_ROSTER_POLL_INTERVAL_S)
         roster = await asyncio.to_thread(roster_file.reload_roster)
+        previous = catalog.roster, catalog.keys.keys()
         catalog.keys = await asyncio.to_thread(roster_file.reload_keys)
         if roster is not catalog.roster:
             catalog.roster = roster
             uploads.request_commit()
+        if previous != (catalog.roster, catalog.keys.keys()):
+            workers.send_keys()
 
 
 async def _maintain_reserve(config: CatalogConfig) -> None:

@@ -10,7 +10,8 @@ import os
 import resource
 import socket
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Coroutine
+from functools import partial
 from ssl import SSLContext
 from typing import cast
 
@@ -20,6 +21,9 @@ REQUEST_TIMEOUT_S = 15.0
 RESPONSE_TIMEOUT_S = 300.0
 PENDING_COUNT_MAX = 4096
 PENDING_BYTES_MAX = 64 * 1024 * 1024
+
+HandOver = Callable[[int, bytes], bool]
+"""Takes a connection's descriptor and first bytes, and returns whether another process now has a copy."""
 
 _BACKLOG = 65535  # The kernel lowers it to net.core.somaxconn.
 
@@ -144,6 +148,70 @@ class _TlsConnection(Connection):
         self.data_received(data)
 
 
+class _Dispatcher(asyncio.Protocol):
+    """Creates the protocol only if `hand_over` leaves the connection to this process."""
+
+    def __init__(self, create_protocol: Callable[[], asyncio.Protocol], hand_over: HandOver) -> None:
+        self._create_protocol = create_protocol
+        self._hand_over = hand_over
+        self._protocol: asyncio.Protocol | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._protocol is not None:
+            self._protocol.connection_lost(exc)
+
+    def data_received(self, data: bytes) -> None:
+        if self._protocol is None:
+            if self._hand_over(self._transport.get_extra_info("socket").fileno(), data):
+                return self._transport.abort()
+            self._protocol = self._create_protocol()
+            self._protocol.connection_made(self._transport)
+        self._protocol.data_received(data)
+
+    def eof_received(self) -> bool | None:
+        return None if self._protocol is None else self._protocol.eof_received()
+
+    def pause_writing(self) -> None:
+        if self._protocol is not None:
+            self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        if self._protocol is not None:
+            self._protocol.resume_writing()
+
+
+class _AdoptedConnection(Connection):
+    """Another process has read `head`."""
+
+    def __init__(self, pending: _PendingConnections, protocol: asyncio.Protocol, head: bytes) -> None:
+        super().__init__(pending, protocol)
+        self._head = head
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self.data_received(self._head)
+
+
+def create_socket_server(
+    create_protocol: Callable[[], asyncio.Protocol],
+) -> Callable[[socket.socket, bytes], Coroutine[None, None, None]]:
+    """Return a function that serves a socket which was handed over with its first bytes."""
+    pending, loop = _PendingConnections(), asyncio.get_running_loop()
+
+    async def serve_socket(client_socket: socket.socket, head: bytes) -> None:
+        try:
+            await loop.connect_accepted_socket(
+                lambda: _AdoptedConnection(pending, create_protocol(), head), client_socket
+            )
+        except OSError:
+            client_socket.close()
+
+    return serve_socket
+
+
 def bind_socket(host: str, port: int, reuse_port: bool = False) -> socket.socket:
     """Return a listening TCP socket, or raise InputError."""
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
@@ -168,11 +236,16 @@ async def serve_connections(
     host: str,
     port: int,
     tls: tuple[int, SSLContext] | None = None,
+    hand_over: HandOver | None = None,
 ) -> AsyncIterator[None]:
-    """`tls` is a further port, and its context. The limits apply to both ports together."""
+    """`tls` is a further port, and its context. The limits apply to both ports together.
+
+    `hand_over` is offered each connection to `port`.
+    """
+    create_plain = create_protocol if hand_over is None else partial(_Dispatcher, create_protocol, hand_over)
     pending, loop = _PendingConnections(), asyncio.get_running_loop()
     factories: list[tuple[int, Callable[[], Connection]]] = [
-        (port, lambda: Connection(pending, create_protocol()))
+        (port, lambda: Connection(pending, create_plain()))
     ]
     if tls is not None:
         factories.append((tls[0], lambda: _TlsConnection(pending, create_protocol(), tls[1])))

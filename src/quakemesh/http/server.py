@@ -4,8 +4,9 @@ import contextlib
 import errno
 import logging
 import re
+import socket
 import traceback
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from functools import partial
 from ssl import SSLContext
 from typing import cast
@@ -14,7 +15,7 @@ from aiohttp import hdrs, web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
-from quakemesh.http.listener import Connection, serve_connections
+from quakemesh.http.listener import Connection, HandOver, create_socket_server, serve_connections
 
 _SHUTDOWN_TIMEOUT_S = 1.0
 _HOST_PATTERN = re.compile(r"([\w.~-]+|\[[0-9A-Fa-f:.]+\])(:\d*)?", re.ASCII)
@@ -57,12 +58,26 @@ async def open_server(application: web.Application) -> AsyncIterator[web.Server]
 
 @contextlib.asynccontextmanager
 async def serve_application(
-    application: web.Application, host: str, port: int, tls: tuple[int, SSLContext] | None = None
+    application: web.Application,
+    host: str,
+    port: int,
+    tls: tuple[int, SSLContext] | None = None,
+    hand_over: HandOver | None = None,
 ) -> AsyncIterator[None]:
     """Serve one request per connection, within the limits of `quakemesh.http.listener`."""
     application.middlewares.insert(0, _limit_connection)
-    async with open_server(application) as server, serve_connections(server, host, port, tls):
+    async with open_server(application) as server, serve_connections(server, host, port, tls, hand_over):
         yield
+
+
+@contextlib.asynccontextmanager
+async def open_handover_server(
+    application: web.Application,
+) -> AsyncIterator[Callable[[socket.socket, bytes], Coroutine[None, None, None]]]:
+    """Like `serve_application`, for the connections that its `hand_over` has passed to this process."""
+    application.middlewares.insert(0, _limit_connection)
+    async with open_server(application) as server:
+        yield create_socket_server(server)
 
 
 @web.middleware

@@ -65,7 +65,8 @@ class UploadService:
         self._queued_cost = 0
         self._committer = GroupCommitter(catalog.config, catalog.database)
         self._status_reader = StatusReader(catalog)
-        self._upload_queued = asyncio.Event()
+        self._upload_queued, self._queue_emptied = asyncio.Event(), asyncio.Event()
+        self._admission_lock = asyncio.Lock()
         self._commit: concurrent.futures.Future[dict[int, Receipt]] | None = None
         self._commit_start_time = 0.0
         self._reachable_time = self._stored_time = 0.0
@@ -86,6 +87,21 @@ class UploadService:
         except web.HTTPForbidden as error:
             raise self._count_refusal("invalid", error) from None
 
+    async def apply_worker_upload(self, node_index: int, upload: Upload | None) -> Receipt:
+        """None is an invalid upload. A refusal would cost a second request, so a full queue is waited for."""
+        if upload is None:
+            raise self._count_refusal("invalid", web.HTTPForbidden())
+        if self._queued_cost >= QUEUED_COST_MAX or self._admission_lock.locked():
+            try:
+                async with asyncio.timeout(_COMMIT_WAIT_S_MAX), self._admission_lock:
+                    while self._queued_cost >= QUEUED_COST_MAX:
+                        self._queue_emptied.clear()
+                        await self._queue_emptied.wait()
+            except TimeoutError:
+                error = _build_unavailable_error("the upload queue is full")
+                raise self._count_refusal("overloaded", error) from None
+        return await self._apply_upload(self._catalog, node_index, upload)
+
     def request_commit(self) -> None:
         """Even without an upload, a commit records the roster and retries the unverified certificates."""
         self._upload_queued.set()
@@ -96,6 +112,7 @@ class UploadService:
             while await self._upload_queued.wait():
                 self._upload_queued.clear()
                 uploads, self._queue, self._queued_cost = self._queue, {}, 0
+                self._queue_emptied.set()
                 interval_s = min(_COMMIT_INTERVAL_S_MAX, _COMMIT_INTERVAL_S_PER_UPLOAD * len(uploads))
                 self._commit_start_time = time.monotonic()
                 self._catalog.health_check.record_commit_start()
