@@ -94,3 +94,31 @@ Before the uploads carried measurements, the reconnect storm took 27 to 29 s wit
 A timeout used to cost three requests: the one that was committed too late, a retry that got a stale receipt after a query of its own in a thread, and an
 empty upload that followed every stale receipt. Now a node recognizes that its earlier attempt was applied, and concurrent retries share one query.
 Answering them from memory was tried, and failed the test in which another catalog process has advanced the cursor.
+
+## Upload workers
+
+In a run of the whole city with twelve large quakes 40 s apart, the main process was saturated from the first of them, while half of its host's cores were idle. Queries took 4 to 6 s or timed out, the
+reconnect storm took 134 s, and 1,173 of 903,000 picks were missing 45 s after the end.
+
+Further whole catalog processes on one port would each have their own metrics, rate limits and record of outages. A proxy in front would change the addresses by which tokens are protected. Instead, the main
+process reads a connection's first bytes, and passes an upload's socket to a worker. That returns the authenticated message, and later writes the answer.
+
+| Step, with one worker and 3,000 connections | CPU per upload in the main process, ms | A query, median, s |
+|---|--:|--:|
+| A full queue is refused at once | 0.47 | |
+| It is waited for, as before, but without blocking the loop | 0.45 | 1.76 |
+| Connections that do not fit the workers' channel wait too | 0.21 | 0.01 |
+
+Wrong guess: that serving the overflow in the main process was a harmless fallback. A burst fills the channel at once, so the main process took about half of the uploads just when it was needed. It now does
+that only after 5 s. The last step also made the workers read in batches, and collect garbage less often.
+
+`benchmarks.catalog_throughput --node-count 12000 --connection-count 3000`, alternating, with the catalog and its children on two cores of a busy machine:
+
+| | No worker | One worker |
+|---|---|---|
+| CPU per upload in the main process, ms | 0.73; 0.46; 0.92 | 0.21; 0.20; 0.14 |
+| A query, median, s | 1.91; 0.24; 2.99 | 0.01; 0.01; 0.01 |
+| Uploads a second | 1,233; 1,495; 822 | 1,073; 1,122; 1,642 |
+
+**No gain in throughput is shown,** since two cores leave none for a worker. The total work is higher, so there is none by default below three cores. With enough cores the one process that commits is the next
+limit, at 2,000 to 3,000 a second by calculation. The whole city was not run again. Recordings and uploads over HTTPS still go through the main process.

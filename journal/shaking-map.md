@@ -29,6 +29,9 @@ The price is that one aggregator can raise peaks, as one associator could alread
 
 Wrong guess: that 20 of 287 nodes were falsely silent in a long rupture because its later picks confuse the schedule. The simulator had stopped their pickers 25 s after the P wave, just before the last update. It is 2 without that.
 
+In the whole city, the map of an M3 fell from 16,424 measured sites to 11,267: weak shaking ends without a last update, which looked overdue. A record of under 0.1 m/s² that has the S wave now stays measured.
+The benchmark's quakes were all too strong to show that. It also missed the catalog's [saturation](catalog-scale.md#upload-workers), since it had one quake and no storm.
+
 ## The sites that shook most are the ones that fail
 
 With failures at random, interpolating between the survivors is unbiased. If the strongest 40% fail at their S wave, it is not. Their P waves are known, though, and the published relations give the ratio of the two.
