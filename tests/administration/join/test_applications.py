@@ -135,6 +135,21 @@ async def test_text_stays_text_in_the_terminal_and_in_files(organizer, url):
     assert "HYPERLINK" not in organizer.run_command("history") + organizer.run_command("list")
 
 
+@pytest.mark.parametrize("row_count", [1, 3])
+async def test_wrong_correction_is_refused_in_a_network_without_members(organizer, url, row_count):
+    organizer.run_command("revoke", *NODE_IDS)
+    node_ids = await submit_applications(url, *map(build_submission, range(row_count)))
+    path = organizer.root / "selected.csv"
+    unedited_rows = "".join(f"{node_id},,\n" for node_id in node_ids[1:])
+    path.write_text(f"node_id,latitude,longitude\n{node_ids[0]},37.9,122.3\n{unedited_rows}")
+    with pytest.raises(InputError, match=r"Did you mean 37\.9, -122\.3"):
+        organizer.run_command("approve", "--file", path)
+    assert list_ids(organizer) == node_ids
+    assert f"Members added: {row_count}" in organizer.run_command(
+        "approve", "--file", path, "--allow-distant"
+    )
+
+
 async def test_edited_spreadsheet_approves_its_rows_with_their_corrections(organizer, url):
     node_ids = await submit_applications(url, *map(build_submission, range(3)))
     path = organizer.root / "selected.csv"

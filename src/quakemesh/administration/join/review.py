@@ -93,6 +93,7 @@ def approve_applications(
     """
     known_stations = registry.list_active_stations()
     index, stations, edited_stations = StationIndex(known_stations, len(applications)), [], []
+    submitted_stations = []
     for application in applications:
         stored = get_application(registry, application.node_id)
         if stored.state == "approved":
@@ -102,9 +103,11 @@ def approve_applications(
         index.add_station(station)
         stations.append(station)
         # The page has checked the position that was submitted.
-        if (station.latitude, station.longitude) != (stored.submission.latitude, stored.submission.longitude):
+        latitude, longitude = stored.submission.latitude, stored.submission.longitude
+        submitted_stations.append(Station(station.node_id, station.site_id, latitude, longitude, 0.0))
+        if (station.latitude, station.longitude) != (latitude, longitude):
             edited_stations.append(station)
-    if causes := find_wrong_positions(edited_stations, known_stations, allow_distant):
+    if causes := find_wrong_positions(edited_stations, known_stations or submitted_stations, allow_distant):
         summary = f"Nothing was approved. Rows with a wrong position: {len(causes)}"
         raise InputError(f"{next(iter(causes.values()))}\n{summary}")
     registry.log_action(f"approve {len(stations)} applications")
