@@ -120,5 +120,12 @@ that only after 5 s. The last step also made the workers read in batches, and co
 | A query, median, s | 1.91; 0.24; 2.99 | 0.01; 0.01; 0.01 |
 | Uploads a second | 1,233; 1,495; 822 | 1,073; 1,122; 1,642 |
 
-**No gain in throughput is shown,** since two cores leave none for a worker. The total work is higher, so there is none by default below three cores. With enough cores the one process that commits is the next
-limit, at 2,000 to 3,000 a second by calculation. The whole city was not run again. Recordings and uploads over HTTPS still go through the main process.
+Two cores leave none for a worker, and the total work is higher, so there is none by default below three. With 20,000 nodes on nine shared cores, alternating:
+
+| | No worker | Three workers |
+|---|---|---|
+| Uploads a second | 1,240; 1,230 | 1,665; 2,514 |
+| CPU per upload in the main process, ms | 0.61; 0.56 | 0.17; 0.15 |
+| A query, median and worst, s | 0.66, 2.4; 0.45, 1.8 | 0.01, 0.16; 0.13, 0.29 |
+
+The one process that commits is the next limit, at 2,000 to 3,000 a second by calculation. The whole city was not run again. Recordings and uploads over HTTPS still go through the main process.
