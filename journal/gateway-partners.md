@@ -17,7 +17,7 @@ A gateway's pages have their backups at its *partners*: three in each other doma
 **The first version was wrong.** It had one partner in each other domain, at the same position, so four gateways formed a closed group. The whole city's scenario kills four consecutive gateways, which were exactly such a group. 34,000 pages lost both
 streams, and up to 21,000 were alarmed 3 to 34 s late. They tried the group's other dead gateways first. Each group's 8,500 simulated pages then shared one process for their handshakes, and came back at about 250 a second, which real pages would not.
 Now no 16 consecutive gateways of 248 share a page. Any four share about a ninth of a gateway's pages for each pair that are partners. The average over random sets is the same in every design.
-A closed group also tied a slow host to the same three others. Nine partners split the backups into smaller batches, whose cost has not been measured.
+A closed group also tied a slow host to the same three others. Nine partners split the backups into smaller batches: ranking a version takes 3.2 ms instead of 2.3. The whole city has not been run with them.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
