@@ -31,27 +31,33 @@ A worker may have as many writes in flight as the path delivered within a target
 | Bursts | A delivery counts less the longer it exceeded the target | A burst passes the link at its full rate, so each worker took that for its share: 32% instead of 3% lost (model). |
 | Which streams are polled | All of the oldest batch, and 8 of the others | With 8 of each, subscribers that all delay by 0 to 200 ms held a fast path to a third of its rate (model). |
 
-The model is `Link` in `tests/gateway/test_pacing.py`: four workers of 30,000 writes a second and 8,192 writes each, and a queue of 30 ms.
+The model is `Link` in `tests/gateway/test_pacing.py`: four workers of 30,000 writes a second and 8,192 writes each, and a queue of 30 ms. Each cell has the seconds above the link's own time, or the loss.
+
+| Round trip; share that delays by up to 200 ms | 15,000 packets/s | 25,000 | 45,000 | 80,000 | One worker, no bottleneck |
+|---|--:|--:|--:|--:|--:|
+| 1 ms | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 |
+| 15 ms | **6% lost** | 0.3% lost | 0.01 | 0.01 | 0.03 |
+| 40 ms | **24% lost** | **9% lost** | 1% lost | 0.04 | 0.08 |
+| 10 ms; 90% | 2% lost | 0.00 | 0.01 | 0.01 | 0.01 |
 
 ## A floor, because delay can have other causes
 
 A review (by a model) found that the window collapsed to one batch if round trips grew at the quake with no bottleneck, as they would behind other traffic. From 20 to 40 ms, a pass took 2.4 s instead of 0.27, and up to 12 s on a larger worker.
 
-| Repair (model) | Delay added to a fast path's pass, for 8 to 100 ms more | Cost |
-|---|---|---|
-| Take a long round trip for the idle one if nothing else was in flight | Up to 3.6 s | Slow links lost 50 to 65%: many workers at one batch each are a queue too. |
-| Do so once the rate has fallen to a pass of 6 s | Up to 2.6 s | None |
-| Also if halving the window has not shortened it | Mostly 0.1 to 0.6 s, but still up to 2.5 s | A full queue does not respond either: up to 68% lost. |
-| **A floor of 1 s for the first streams, or 3 s once the host retransmits 10%** (chosen) | Up to 0.76 s, by construction | A link below 70% of the recommended rate loses packets for its first 0.3 s. |
+| Repair | A fast path's pass of 0.27 s, with 8 to 100 ms more (model) | Slow links (model) | The tunnel below: p99, s; missed alarms |
+|---|---|---|---|
+| None | 2.4 s at 20 ms more, and 4.7 s at 38 | As above | 2.4, 2.1; 0 |
+| **A floor of 3 s for the first streams** (chosen) | Up to 3.1 s | As above | 2.2, **6.9**; 0 |
+| Take a long round trip for the idle one if nothing else was in flight | Mostly under 1 s | Up to 65% lost | Not run |
+| Do so once the rate is at that floor | Up to 2.9 s | As above | 10.4, 11.4; 48, 219 |
+| Also if a third of the window has not shortened it | Mostly under 1 s, but up to 2.9 s | Up to 70% lost | 6.9, 11.1; 7, 179 |
+| A floor of 1 s, or 3 s once the host retransmits 10% (9d60704) | Up to 1.05 s | 6 to 28% lost | 14.6, over 30; 0, 2,057 |
+| A floor that rises from 3 s until then | Up to 1.3 s | 3 to 25% lost | 7.8, over 30; 0, 2,036 |
 
-Delay cannot tell the two causes apart; only loss can. With the floor, each cell has the seconds above the link's own time, or the loss:
+**Wrong guess:** that a short burst of loss was harmless. The model has no retransmitted packets. On real sockets they probably fill the queue themselves, unpaced, and the pass does not recover. Every design that tests the path by losing packets
+missed alarms, so the floor is low. The tunnel carries at most 15,000 writes a second, and the floor is 10,900: in a slow minute, even that was too high. The later rows ran on a busier machine than the first, which was not repeated.
 
-| Round trip; share that delays by up to 200 ms | 15,000 packets/s | 25,000 | 45,000 | 80,000 | One worker, no bottleneck |
-|---|--:|--:|--:|--:|--:|
-| 1 ms | **12% lost** (0 without the floor) | **6% lost** (0) | 0.01 | 0.00 | 0.00 |
-| 15 ms | **22% lost** (3%) | **7% lost** (0.3%) | 0.01 | 0.01 | 0.03 |
-| 40 ms | **28% lost** (36%) | **11% lost** (26%) | 1% lost | 0.04 | 0.08 |
-| 10 ms; 90% | **14% lost** (2%) | **6% lost** (0) | 0.01 | 0.01 | 0.01 |
+Delay alone cannot tell the two causes apart. The next attempt should count retransmissions against the window, so that a path can be probed upward safely, and add them to the model.
 
 ## The gain
 
@@ -74,5 +80,5 @@ The tunnel's 2.1 s are the core's own time for one write and one acknowledgement
 
 ## Limits
 
-A policer that drops without queueing gives no signal, and a proxy acknowledges for the subscribers. Both need `writes_per_s_max`. Longer round trips together with a power cut of over 10% can slow the first streams to 3 s.
+A policer that drops without queueing gives no signal, and a proxy acknowledges for the subscribers. Both need `writes_per_s_max`. Round trips that grow by 12 ms or more at the quake can slow the first streams to 3 s on a fast path.
 While handshakes saturate a worker, it measures a round trip that is up to 25 ms too long, and allows a longer queue. That ends within 8 s of the last handshake.

@@ -8,11 +8,10 @@ import time
 
 import pytest
 
-from quakemesh.gateway import pacing, rate_floor
+from quakemesh.gateway import pacing
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Subscriber
 from quakemesh.gateway.fanout import Fanout
 from quakemesh.gateway.pacing import SAMPLE_SIZE, Pacer
-from quakemesh.gateway.rate_floor import TcpCounters
 from support.waiting import cancel_task, wait_until
 
 STREAM_COUNT, WRITE_COUNT, WORKER_RATE, QUEUE_S = 16_384, 8192, 30_000, 0.03
@@ -25,12 +24,8 @@ class Link:
         self.now, self.free_time, self.drop_count = 0.0, 0.0, 0
         self.rate, self.round_trip_s, self.slow_share, self.is_dead = rate, round_trip_s, slow_share, is_dead
         self.draw_extra_delay_s = lambda: 0.0
-        self.ack_times, self.retransmission_times, self.random = [], [], random.Random(1)
-        monkeypatch.setattr(rate_floor, "read_tcp_counters", self.read_tcp_counters)
+        self.ack_times, self.random = [], random.Random(1)
         monkeypatch.setattr(pacing, "is_acknowledged", lambda index: self.ack_times[index] <= self.now)
-
-    def read_tcp_counters(self):
-        return TcpCounters(len(self.ack_times), bisect.bisect(self.retransmission_times, self.now))
 
     def draw_round_trip_s(self):
         return self.round_trip_s + self.random.uniform(0, 0.2) * (self.random.random() < self.slow_share)
@@ -43,7 +38,6 @@ class Link:
         self.ack_times.append(
             math.inf if is_lost else self.free_time + self.draw_round_trip_s() + self.draw_extra_delay_s()
         )
-        self.retransmission_times += is_lost * [self.now + self.round_trip_s + 0.2]
         return len(self.ack_times) - 1
 
     def run_pass(self, worker_count=4, writes_per_s_max=math.inf):
@@ -63,7 +57,7 @@ class Link:
         return self.free_time
 
 
-@pytest.mark.parametrize("rate", [35_000, 45_000, 80_000])
+@pytest.mark.parametrize("rate", [25_000, 45_000, 80_000])
 @pytest.mark.parametrize(("round_trip_s", "slow_share"), [(0.001, 0), (0.015, 0), (0.01, 0.5)])
 def test_first_pass_fills_a_common_link_without_loss(monkeypatch, rate, round_trip_s, slow_share):
     link = Link(monkeypatch, rate, round_trip_s, slow_share)
@@ -71,30 +65,12 @@ def test_first_pass_fills_a_common_link_without_loss(monkeypatch, rate, round_tr
     assert link.drop_count < 0.01 * 4 * WRITE_COUNT
 
 
-@pytest.mark.parametrize(("rate", "loss_max"), [(15_000, 0.25), (25_000, 0.08)])
-@pytest.mark.parametrize("round_trip_s", [0.001, 0.015])
-def test_retransmissions_lower_the_floor_to_a_slower_link(monkeypatch, rate, loss_max, round_trip_s):
-    link = Link(monkeypatch, rate, round_trip_s)
-    assert link.run_pass() < 1.1 * 4 * WRITE_COUNT / rate
-    assert link.drop_count < loss_max * 4 * WRITE_COUNT
-
-
 @pytest.mark.parametrize("round_trip_s", [0.002, 0.02, 0.04])
 @pytest.mark.parametrize("delays_s", [(0.012, 0.012), (0.04, 0.04), (0.2, 0.2), (0.01, 0.2)])
-@pytest.mark.parametrize(("dead_period", "duration_s_max"), [(math.inf, 1.1), (4, 3.1)])
-def test_delay_that_begins_with_the_quake_slows_a_pass_only_to_the_floor(
-    monkeypatch, round_trip_s, delays_s, dead_period, duration_s_max
-):
-    link = Link(monkeypatch, 10 * WORKER_RATE, round_trip_s, is_dead=lambda index: index % dead_period == 1)
+def test_delay_that_begins_with_the_quake_slows_a_pass_only_to_the_floor(monkeypatch, round_trip_s, delays_s):
+    link = Link(monkeypatch, 10 * WORKER_RATE, round_trip_s)
     link.draw_extra_delay_s = lambda: link.random.uniform(*delays_s)
-    assert link.run_pass(worker_count=1) < duration_s_max
-
-
-@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has /proc/net/snmp")
-def test_counters_include_this_process():
-    before = rate_floor.read_tcp_counters()
-    with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()):
-        assert rate_floor.read_tcp_counters().sent_count >= before.sent_count + 2
+    assert link.run_pass(worker_count=1) < 3.1
 
 
 @pytest.mark.parametrize("round_trip_s", [0.001, 0.02, 0.04])
@@ -147,7 +123,8 @@ async def test_fanout_waits_for_acknowledgements_and_times_them(monkeypatch):
     monkeypatch.setattr(pacing, "is_acknowledged", lambda _descriptor: bool(acknowledged))
     monkeypatch.setattr(pacing, "_STALL_DOUBLING_S", math.inf)
     monkeypatch.setattr(pacing, "_STALL_TIMEOUT_S", math.inf)
-    monkeypatch.setattr(rate_floor.RateFloor, "is_write_due", lambda *_: False)
+    monkeypatch.setattr(pacing, "_FLOOR_CREDIT_S", 3600.0)
+    monkeypatch.setattr(pacing, "_PASS_DURATION_S_MAX", 1e9)
     monkeypatch.setattr(pacing, "PACED_STREAM_COUNT_MIN", 0)
     pacer.add_round_trip(0.0)
     monkeypatch.setattr(pacer, "add_round_trip", round_trips_s.append)

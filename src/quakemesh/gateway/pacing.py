@@ -15,7 +15,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from quakemesh.gateway.batch import BATCH_SIZE
-from quakemesh.gateway.rate_floor import RateFloor
 
 PACED_STREAM_COUNT_MIN = 1000
 """Fewer writes fit into the queue of any link, as do those of a gateway that only feeds others."""
@@ -31,6 +30,13 @@ _STALL_DOUBLING_S = 0.05
 """Without any acknowledgement, as in an area without power, the window doubles in this interval."""
 _STALL_TIMEOUT_S = 0.25
 """No write is still in the queue after this long."""
+_PASS_DURATION_S_MAX = 6.0
+"""The floor of the rate, as the time of one write to every stream. The first streams take half of it.
+
+Other traffic lengthens round trips as a queue does. A higher floor floods a slow path, which misses alarms.
+"""
+_FLOOR_CREDIT_S = 0.05
+"""The rate may stay below its floor for this long, and makes up for no longer a delay."""
 _INITIAL_ROUND_TRIP_S = 0.05
 _ROUND_TRIP_INTERVAL_S = 1.0
 _ROUND_TRIP_COUNT = 64
@@ -59,7 +65,8 @@ class Pacer:
         self.wait_s = 0.0
         self._writes_per_s_max = writes_per_s_max
         self._rate_limit_end_time = -math.inf
-        self._floor = RateFloor()
+        self._floor_rate = math.inf
+        self._floor_due_time = self._write_time = -math.inf
         self._round_trip_s = _INITIAL_ROUND_TRIP_S
         self._round_trips_s: deque[float] = deque(maxlen=_ROUND_TRIP_COUNT)
         self._next_writes: asyncio.Future[_Writes] | None = None
@@ -79,7 +86,10 @@ class Pacer:
         self._rate_limit_end_time = start_time + len(descriptors) / self._writes_per_s_max
         self._in_flight.append(_Writes(now, descriptors))
         self._in_flight_count += len(descriptors)
-        self._floor.add_writes(len(descriptors), now)
+        is_after_pause = now > max(self._floor_due_time, self._write_time) + _FLOOR_CREDIT_S
+        due_time = math.inf if is_after_pause else self._floor_due_time + len(descriptors) / self._floor_rate
+        self._floor_due_time = min(max(due_time, now - _FLOOR_CREDIT_S), now + _FLOOR_CREDIT_S)
+        self._write_time = now
         if self._next_writes is not None and not self._next_writes.done():
             self._next_writes.set_result(self._in_flight[-1])
 
@@ -111,10 +121,11 @@ class Pacer:
             self._in_flight_count, self._stall_start_time = 0, None
             return 0.0
         stream_count = max(_STREAM_COUNT_MIN, stream_count)
+        self._floor_rate = stream_count / _PASS_DURATION_S_MAX
         is_stalled = self._stall_start_time is not None
         if is_stalled or self._is_window_full(stream_count, now):
             self._poll_acknowledgements(now)
-            if self._is_window_full(stream_count, now) and not self._floor.is_write_due(stream_count, now):
+            if self._is_window_full(stream_count, now) and now < self._floor_due_time:
                 self.wait_s += POLL_INTERVAL_S
                 return POLL_INTERVAL_S
         return 0.0
