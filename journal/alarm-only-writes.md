@@ -55,6 +55,24 @@ the busy core, the kernel had 56%, Python 21%, and OpenSSL 19%. A third of the k
 In the three seconds after a kill, the dying process took a quarter of the core for 1 s to close its sockets, and the pages' three cores had no idle time for 1.75 s. Neither happens
 when a real site fails. How much of the miss they explain has not been separated.
 
+## Against 07bd3b8, with the congestion window and partners
+
+Three alternating runs again, each with two large quakes and a small one, at a load of 25 to 65. The first two ran 608a17e, and the third, half an hour after its counterpart, 42b5000 with the pacer's [rejected floor](gateway-pacing.md).
+
+| p99, s, by quake | 07bd3b8 | Now | Minimum | Goal |
+|---|---|---|--:|--:|
+| Lossless | 1.15, 0.70, 0.63, 1.04, 1.55, 0.65 | **0.64, 0.91, 0.61,** 0.56, **0.79, 0.92** | 0.6 | 0.4 |
+| 150 Mbit/s | 14.1, 14.4, 1.01, 1.20, 7.37, 1.93 | 0.58, 0.54, 0.81, 0.53, 0.97, 0.67 | 1.0 | 0.8 |
+| Pages without an alarm, there | 69, 8, 0, 0, 0, 0 | 0 | | |
+| That, with a domain silent | Not run | 0.62, 0.94, 0.97 | 1.0 | 0.7 |
+| That, with a domain killed | 4.87, 1.87, 3.29 | 0.57, **1.38**, 0.66 | 1.0 | 0.7 |
+| Writes a page: large; small | 7.2-10.6; 2.7-8.8 | 1.8-2.4; 0.0-0.2 | 3.5; 1.2 | 2.5; 1 |
+| CPU seconds of a large quake; nats-server's in the same run | 3.5-9.5 | 1.1-4.0; 10.6-21.0 | Half | A third |
+| Idle, cores | 0.08-0.12 | 0.10-0.14 | | |
+
+**The lossless minimum is missed in five of six quakes, and the killed domain's in one of three.** The lossless path is no faster than the bottleneck, since the core limits both, and its speed varied by half.
+One pair has 38% of nats-server's CPU time, and the other five under 17%. A run of an earlier commit, before the delayed reconnection, gave 0.99 and 0.59 s lossless, 0.96 and 0.63 behind the bottleneck, 1.00 silent and 1.33 killed.
+
 ## Each change by itself
 
 Each row removes one change from the whole. One run of two quakes each, behind the bottleneck, against the 0.67 to 0.97 s above.

@@ -32,6 +32,10 @@ In the next rehearsal, with the delayed reconnection and a third core for each h
 It has costs. A page whose first stream alone fails has a backup's priority for up to 30 s, and can say "Connecting" meanwhile.
 One whose first stream is broken without its knowledge is served in the reversed order.
 
+**Open: full gateways.** In a rehearsal, 4 of 31 gateways died for 8 s, and a domain died 50 s later. Then 2,050 of the first four's pages were alarmed 3 to 28 s late, and up to 1,300 not at all. The choice never puts both streams into one domain.
+The probable cause is that the 27 survivors had room for 529,000 streams, at 20,000 descriptors each, and were asked for 527,000. A refused page waits up to 8 s between attempts, and tries its restarted, empty gateway last, so it still had one stream.
+After the second fault, the rest were full, and late pages came back at only 30 a second. No refusal was counted. A full gateway should drop a backup for a page that has no stream.
+
 ## Opening the streams
 
 The limit is CPU time. A handshake takes 0.5 ms in memory, 0.7 ms in a worker by itself, and 1.2 ms with four gateways on a core; OpenSSL has 60% of it. The key share (P-256 or X25519: 0.53 or 0.47 ms), tickets and the replay were not the cause.

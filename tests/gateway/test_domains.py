@@ -150,6 +150,27 @@ def test_few_dead_gateways_take_both_streams_of_few_pages_and_those_find_others(
     assert len(lost) > page_count / 2
 
 
+def test_no_sequence_of_failures_and_returns_puts_both_streams_into_one_domain():
+    rng = random.Random(0)
+    for choice in create_choices((8, 8, 8, 7), 3)[2]:
+        for index in rng.choices((0, 1), k=100):
+            choice.record_failure(choice.current[index])
+            find_gateway = choice.find_preferred if rng.random() < 0.1 else choice.find_alternative
+            choice.current[index] = find_gateway(index)
+            assert choice.current[0].domain != choice.current[1].domain
+
+
+@pytest.mark.xfail(strict=True, reason="a page tries a gateway that has failed only after all others")
+def test_page_that_full_gateways_refuse_soon_tries_its_restarted_one():
+    choice, attempts = create_choices((8, 8, 8, 7), 1)[2][0], []
+    restarted = choice.current[0]
+    for _ in range(6):
+        choice.record_failure(choice.current[0])
+        attempts.append(choice.find_alternative(0))
+        choice.current[0] = attempts[-1]
+    assert restarted in attempts
+
+
 def test_backups_of_a_live_partner_begin_where_that_one_ends():
     harness = Harness()
     for name, north_degrees in [("near", 0.0), ("far", 0.4)]:
