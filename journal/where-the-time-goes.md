@@ -348,3 +348,26 @@ The run cost 308 core-hours, of which 60 passed before the machines could start 
 
 Two questions need several machines again, but not the whole city. Do pages keep a stream across machines when four consecutive gateways die, now that partners are scattered (an eighth of the gateways)?
 And does `disaster` pass on 3,800 real nodes, at the city's 63 nodes a core, now that traffic to silent peers backs off?
+
+Both ran on `eda84ae`, once each, for 24 core-hours.
+
+| Eighth of the gateways (31) | Delivery, p50 / p99, s | Over 3 s, of about 250,000 |
+|---|--:|--:|
+| No fault | 0.54 / 0.98 | 0 |
+| Four consecutive gateways killed, which is 13% here | 0.81 / 2.48 | 1,963, of at most 5.7 s. A few pages had no warning, which fails `no_missed_quake`. |
+| A domain killed, 50 s later | **1.17 / 2.97** | 2,417. Most were pages that the earlier outage had displaced, and took up to 28 s. |
+
+So the 34 s are gone, but a second failure soon after the first still found pages unprotected.
+
+| `disaster`, seed 8202 | b04c730, 95 nodes a core | eda84ae, 63 a core |
+|---|--:|--:|
+| Datagrams; of those, relay requests | 36.4; 17.8 million | 22.9; 6.6 million |
+| Unwarned nodes; late or slow warnings | 102; 3,700 | 3; 187 |
+| Late or slow alarms | 1,581 | 261 |
+| First P to the alarm, p50 / p99, s | 4.64 / 14.7 | 2.66 / 6.91 |
+
+It **still fails** `no_missed_quake` and `strong_shaking`, and passes the other checks through two real power losses. The shares of the backoffs and of the added cores were not separated. Node 1546 was over 20 s late
+for the main shock in both runs, so that one is not starvation. It was not traced.
+
+On one machine (the scenario of three quakes above, three alternating runs), `f492140` took p50 1.43 to 1.53 s and p99 2.09 to 2.34 s, against 1.57 to 1.71 s and 2.26 to 2.61 s for `de281db`. All six passed every check.
+56 to 95 were alarmed after the S wave, against 58 to 111.
