@@ -187,6 +187,26 @@ async def test_push_names_its_places_which_stay_on_the_device(page, network, sta
     assert (await deliver_request(page, device, cancellation))[1].startswith("Warning cancelled")
 
 
+@pytest.mark.parametrize("step", [1, -1])
+async def test_push_for_several_places_describes_the_strongest_shaking(
+    page, network, start_push, capfd, step
+):
+    gateway, service, device = await start_push()
+    await set_up_places(page, gateway.url)
+    await page.get_by_role("button", name="Turn on notifications").click()
+    await wait_until(lambda: "has 1 subscriptions" in capfd.readouterr().err)
+    await expect(page.get_by_text("Notifications are on.")).to_be_visible()
+    service.requests.clear()
+    gateway.publish(network.issue_alert(magnitude=7.0))
+    requests = sorted(
+        await service.wait_for_requests(2), key=lambda item: device.receive_request(item)["area"]
+    )
+    school_body = device.receive_request(requests[0])["body"]
+    for request in requests[::step]:
+        body, title, _ = await deliver_request(page, device, request)
+    assert (body, title) == (f"<b>School</b>: {school_body}", "Earthquake: Home, <b>School</b>")
+
+
 async def test_push_test_alarm_sounds_and_needs_the_ticket_of_its_endpoint(page, start_push, monkeypatch):
     monkeypatch.setattr(alarm_tests, "DELAY_S", 0)
     gateway, service, device = await start_push()

@@ -90,7 +90,8 @@ async function showMessage(message, isMessageExpired) {
   }));
   const stored = await loadRecord(HISTORY_KEY);
   const warnings = stored?.map(restoreWarning) ?? convertHistory((await loadRecord(RELEASE_0_2_HISTORY_KEY)) ?? []);
-  const warning = mergeAlert(warnings, { ...message, deadline: isMessageExpired ? null : 0 }, message.sender_id);
+  const received = { ...message, ...findStrongerText(warnings, message), deadline: isMessageExpired ? null : 0 };
+  const warning = mergeAlert(warnings, received, message.sender_id);
   if (message.status === "cancelled") {
     // Merges are not pushed. The gateway cancels only if none of the IDs that it relates can still alarm this area.
     const isReached = (alert, place) => computeAreaIntensity(alert.alarm_area, place) >= place.alarmIntensity;
@@ -127,6 +128,14 @@ async function showMessage(message, isMessageExpired) {
       self.registration.sync?.register(RECEIPTS_KEY).catch(console.warn);
     }
   }
+}
+
+/** A version is pushed once for each area. Return the `area` and `body` of a stored copy with a higher intensity. */
+function findStrongerText(warnings, message) {
+  const computeIntensity = ({ area }) => computeAreaIntensity(message.alarm_area, getAreaCircle(area));
+  const copy = warnings.flatMap(({ alerts }) => alerts).find((known) => known.event_id === message.event_id && known.version === message.version);
+  const isStronger = copy?.area && message.area && computeIntensity(copy) > computeIntensity(message);
+  return isStronger ? { area: copy.area, body: copy.body } : {};
 }
 
 /** A gateway that has missed a correction can send the earlier text after it. */
