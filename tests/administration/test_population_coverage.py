@@ -44,6 +44,7 @@ def test_report_counts_the_residents_and_ranks_the_uncovered_town_first(run_cove
             (),
         ),
         ('POP,Lat,Lng\n"1,200",+37.81,-122.21\n"45,000",+37.55,-122.05\n900,+34.05,-118.24', ()),
+        ("POP20,INTPTLAT20,INTPTLON20\n1200,+37.81,-122.21\n45000,+37.55,-122.05\n900,+34.05,-118.24", ()),
         (
             "X\tY\tZ\n-122.21\t37.81\t1200.0\n-122.05\t37.55\t4.5e4\n-118.24\t34.05\t900",
             ("--population-column", "Z"),

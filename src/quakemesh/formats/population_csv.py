@@ -15,9 +15,18 @@ ROW_COUNT_MAX = 10_000_000
 
 _RESIDENT_COUNT_MAX = 10**9
 _COLUMN_ALIASES = {
-    "latitude": ("lat", "latitud", "intptlat", "y"),
-    "longitude": ("lon", "lng", "long", "longitud", "intptlong", "intptlon", "x"),
-    "population": ("pop", "residents", "inhabitants", "people", "población", "poblacion", "habitantes"),
+    "latitude": ("lat", "latitud", "intptlat", "intptlat20", "y"),
+    "longitude": ("lon", "lng", "long", "longitud", "intptlong", "intptlon", "intptlon20", "x"),
+    "population": (
+        "pop",
+        "pop20",
+        "residents",
+        "inhabitants",
+        "people",
+        "población",
+        "poblacion",
+        "habitantes",
+    ),
 }
 _DIGIT = re.compile(r"\d")
 _MISSING_VALUES = ("", "-", "*", "na", "n/a", "nan", "null")
