@@ -41,7 +41,6 @@ from quakemesh.catalog.roster_history import record_roster
 from quakemesh.catalog.shaking.facilities import read_facilities
 from quakemesh.catalog.tls import follow_certificate, load_tls_context
 from quakemesh.catalog.upload_workers import UploadWorkers
-from quakemesh.errors import InputError
 from quakemesh.http.server import serve_application
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.upload import UPLOAD_PATH
@@ -56,10 +55,9 @@ logger = logging.getLogger(__name__)
 async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef] = ()) -> None:
     """Serve the catalog until cancelled. `extra_routes` are those of an embedding program."""
     roster_file = RosterFile(config)
-    try:
-        read_facilities(config.facilities_file)
-    except InputError as error:
-        logger.error("facilities_file: %s", error)  # A restart after a quake must not depend on it.
+    _, facilities_error = read_facilities(config.facilities_file)
+    if facilities_error:  # A restart after a quake must not depend on the file.
+        logger.error("facilities_file: %s", facilities_error)
     with open_database(config) as database:
         database.read(require_same_network, roster_file.roster)
         roster_file.roster = database.read(select_newest_roster, roster_file.roster)

@@ -134,6 +134,25 @@ async def test_facilities_are_ranked_by_the_excess_over_their_damage_intensity(n
     assert "row 2: latitude '137.9'" in grid["facilities_error"] and grid["areas"]
 
 
+@pytest.mark.parametrize(
+    ("row", "expected_error", "expected_names"),
+    [
+        ("Dam,,,", "row 2: latitude is empty", ["School"]),
+        ("Dam,37.9,-122.1,VII", "row 2: damage_intensity 'VII'", ["School"]),
+        ("Dam,37.9,122.1,", "'Dam' is at 37.9, 122.1; did you mean 37.9, -122.1?", ["School", "Dam"]),
+    ],
+)
+async def test_wrong_facility_is_reported_and_the_others_are_ranked(
+    network, row, expected_error, expected_names
+):
+    await send_report(network, [(0, 1.0, 12, ENDED)])
+    header = "name,latitude,longitude,damage_intensity"
+    network.config.facilities_file.write_text(f"{header}\n{row}\nSchool,37.915,-122.135,\n")
+    grid = await network.fetch_json(GRID_PATH, OPERATOR_TOKEN)
+    assert [item["name"] for item in grid["facilities"]] == expected_names
+    assert expected_error in grid["facilities_error"]
+
+
 async def test_shakemap_input_has_one_station_for_each_measured_cell_in_percent_of_g(network):
     await send_report(network, [(0, 0.98, 12, ENDED), (4, 0.1, 2, OVERDUE)])
     _, body = await network.send_request("/v1/events/a/shakemap.zip", token=OPERATOR_TOKEN)

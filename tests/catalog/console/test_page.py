@@ -457,7 +457,9 @@ async def test_event_page_shows_the_delivery_as_unknown_until_receipts_arrive(pa
 
 
 async def test_operator_sees_the_facilities_and_silent_sites_and_downloads_the_map(page, tmp_path):
-    (path := tmp_path / "facilities.csv").write_text("name,latitude,longitude\n<b>School</b>,37.9,-122.1\n")
+    (path := tmp_path / "facilities.csv").write_text(
+        "name,latitude,longitude\n<b>School</b>,37.9,-122.1\nDam,,\n"
+    )
     network = Network(tmp_path, facilities_file=path)
     network.solution = replace(SOLUTION, origin_time=time.time() - 40, magnitude=6.0)
     network.ingest_records(certificates=[network.build_certificate("a", solution=network.solution)])
@@ -465,6 +467,7 @@ async def test_operator_sees_the_facilities_and_silent_sites_and_downloads_the_m
         await page.goto(f"{network.url}/#token={OPERATOR_TOKEN}")
         await page.locator(".event-row").click()
         await expect(page.locator("#facilities")).to_contain_text("<b>School</b>≈")
+        await expect(page.locator("#facilities")).to_contain_text("row 3: latitude is empty")
         await send_report(network, [(3, 0.5, 2, PeakState.OVERDUE)])
         await expect(page.locator("#silent-sites")).to_contain_text("site-3")
         await page.get_by_role("button", name="Measured intensity").click()

@@ -7,13 +7,13 @@ import numpy as np
 from msgspec.structs import asdict
 
 from quakemesh.catalog.events import Event
-from quakemesh.catalog.shaking.facilities import Facility, read_facilities
+from quakemesh.catalog.shaking.facilities import Facility, find_position_error, read_facilities
 from quakemesh.catalog.shaking.grid import CELL_DEGREES, SITE_COUNT_MIN, ShakingGrid, build_grid
 from quakemesh.catalog.shaking.sites import SitePeaks
-from quakemesh.errors import InputError
 from quakemesh.formats.timestamps import format_time
 from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.ground_motion import compute_intensity
+from quakemesh.seismology.network_extent import NetworkExtent
 
 
 class Cell(msgspec.Struct, frozen=True):
@@ -60,14 +60,13 @@ class RescueMap(msgspec.Struct, frozen=True):
 def build_rescue_map(
     roster: Roster, event: Event, sites: SitePeaks, facilities_file: Path | None
 ) -> RescueMap:
-    try:
-        facilities, facilities_error = read_facilities(facilities_file), None
-    except InputError as error:
-        facilities, facilities_error = [], str(error)
+    facilities, facilities_error = read_facilities(facilities_file)
     facility_positions = np.array([(item.latitude, item.longitude) for item in facilities]).reshape(-1, 2).T
     sensor_positions = np.stack((roster.stations.latitude, roster.stations.longitude))[
         :, roster.sensor_indexes
     ]
+    if facilities and not facilities_error and sensor_positions.size:
+        facilities_error = find_position_error(facilities, NetworkExtent.from_positions(*sensor_positions))
     grid = build_grid(event.solution, sites, *np.hstack((sensor_positions, facility_positions)))
     cells = _list_cells(grid)
     facility_cells = map(cells.__getitem__, grid.find_cells(*facility_positions).tolist())

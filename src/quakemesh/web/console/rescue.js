@@ -23,6 +23,7 @@ export function renderRescue({ facilities, facilities_error: error, silent_sites
   const getFacilityCells = (item) => [item.name, formatIntensity(item), item.damage_intensity, item.silent_count];
   renderChildren(
     "facilities",
+    ...(error && facilities.length > 0 ? [createNote(error)] : []),
     ...createTable(["Facility", "Intensity", "Damage from", "Silent sites near"], facilities, getFacilityCells, emptyText),
   );
   const getSiteCells = (site) => [site.site_id, formatPosition(site.latitude, site.longitude), formatIntensity(site)];
