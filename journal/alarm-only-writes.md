@@ -72,6 +72,7 @@ Three alternating runs again, each with two large quakes and a small one, at a l
 
 **The lossless minimum is missed in five of six quakes, and the killed domain's in one of three.** The lossless path is no faster than the bottleneck, since the core limits both, and its speed varied by half.
 One pair has 38% of nats-server's CPU time, and the other five under 17%. A run of an earlier commit, before the delayed reconnection, gave 0.99 and 0.59 s lossless, 0.96 and 0.63 behind the bottleneck, 1.00 silent and 1.33 killed.
+A fourth run, of 2f114d9f with the final floor, gave 0.60 and **0.93** s lossless, 0.66 and 0.55 behind the bottleneck, **1.18** silent and 0.77 killed. So the silent domain's minimum does not always hold either.
 
 ## Each change by itself
 

@@ -62,7 +62,7 @@ Delay alone cannot tell the two causes apart. The next attempt should count retr
 ## The gain
 
 One core's 32,800 pages, on real sockets. The tunnel is a scratch program on the gateways' core that copies packets between two TUN devices, with queues of 500 packets and 12 µs of added work for each packet, to resemble
-the city's machines. Each row is one run, without the floor.
+the city's machines. Each row is one run, and only the last has the floor.
 
 | Path | Pacing | p99, s | Retransmissions a page | Missed alarms |
 |---|---|---|---|---|
@@ -70,6 +70,7 @@ the city's machines. Each row is one run, without the floor.
 | | Window | 2.37, 2.12 | 0.02, 0.00 | 0 |
 | 150 Mbit/s, imposed just before the quake | Window | 0.70, 0.78 | 0.00 | 0 |
 | 16,000 pages, 75 Mbit/s; 8 to 23 ms, and half delay by up to 160 ms | Window | 0.62 | 0.00 | 0 |
+| 75 Mbit/s, which needs 1.2 to 1.4 s for a pass | Window | 1.34, 1.34, 1.50 | 0.00 | 0 |
 
 The tunnel's 2.1 s are the core's own time for one write and one acknowledgement a page. Polling takes 2 to 3% of a pass.
 
