@@ -30,7 +30,9 @@ The second gateway matters since a partition usually leaves one on a side, and a
 
 The relay's limit first dropped every probe. A test of floods showed that one sender could then block all others, so each sender keeps four a second.
 
-**The goal of no late run was missed.** What remains is a chain of timeouts of 0.15 to 0.25 s each: a partition arrives during the decision, the side finds aggregators and associators, those verify each other's
+**The goal of no late run was missed.** Of 76 fresh schedules of all kinds on home links, 8 were late, by alerts of up to 2.9 s. Earlier, 18 of 100 others had been, with up to 7.5 s. Samples of that size do not establish the lower rate.
+
+What remains is a chain of timeouts of 0.15 to 0.25 s each: a partition arrives during the decision, the side finds aggregators and associators, those verify each other's
 claims, and a committee forms. Most of the eleven have two faults. Certificates still fill the uplinks for 0.3 to 0.6 s after the first version.
 
 ## What did not help
@@ -70,7 +72,7 @@ Each probed up to eight random members a second, with a copy through every relay
 | An isolated aggregator probes its members once in 5 s | 3,800 nodes, 21% offline, M4.2: those probes for each node | 9.6 | 1.0 |
 
 The second row gained nothing in total there. It cut the rechecks of suspects from 32 to 26, and the two runs differ otherwise. Lookups now back off fourfold instead of twofold, which was not measured.
-The real-process run was not repeated here. With 1,200 homes in virtual time and no CPU limit, the first 75 s pass every check.
+A [repeated run](where-the-time-goes.md), with more cores, sent 22.9 million datagrams and still failed. With 1,200 homes in virtual time and no CPU limit, the first 75 s pass every check.
 
 ## Late warnings that were traced
 
