@@ -371,3 +371,6 @@ for the main shock in both runs, so that one is not starvation. It was not trace
 
 On one machine (the scenario of three quakes above, three alternating runs), `f492140` took p50 1.43 to 1.53 s and p99 2.09 to 2.34 s, against 1.57 to 1.71 s and 2.26 to 2.61 s for `de281db`. All six passed every check.
 56 to 95 were alarmed after the S wave, against 58 to 111.
+
+Against 07bd3b8, `cf51474` took p50 1.46, 1.56 and 1.68 s, and p99 2.21, 2.15 and 2.50 s, with 61 to 74 alarmed after the S wave, and passed three times. The release took p50 2.48, 2.10 and 1.90 s, and p99 5.58, 3.50 and 4.59 s,
+with 5,900 to 16,500 after the S wave, and failed three times. Its first and third runs were on a contended host, and it has the older stand-in, so this overstates the product's gain.
