@@ -105,7 +105,3 @@ def main(
         )
     violations = cluster.run_to_convergence().violations
     assert not violations, violations
-
-
-if __name__ == "__main__":
-    typer.run(main)

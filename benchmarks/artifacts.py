@@ -1,14 +1,12 @@
-"""Measures what the picker reports for test tones and sirens, and what their filter costs in real quakes.
+"""Measures what the picker reports for test tones and sirens, and what their filter costs in real quakes."""
 
-python -m benchmarks.artifacts [--records DIRECTORY] [--seed S]
-"""
-
-import argparse
 from itertools import product
 from pathlib import Path
+from typing import Annotated
 from unittest import mock
 
 import numpy as np
+import typer
 
 from quakemesh.seismology.picking.artifact_filter import ArtifactFilter
 from quakemesh.seismology.picking.picker import Picker
@@ -102,21 +100,16 @@ def generate_traces(seed):
             yield np.array([block.east, block.north, block.vertical]), p_time
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--records", type=Path, help="the directory of a library of accelerograms")
-    parser.add_argument("--seed", type=int, default=1)
-    arguments = parser.parse_args()
-    rng = np.random.default_rng(arguments.seed)
+def main(
+    records: Annotated[Path | None, typer.Option(help="The directory of a library of accelerograms.")] = None,
+    seed: int = 1,
+):
+    rng = np.random.default_rng(seed)
     measure_tones(rng)
-    measure_quakes("generated", list(generate_traces(arguments.seed)))
-    if arguments.records:
-        records = [read_samples(item) for event in read_events(arguments.records) for item in event.records]
+    measure_quakes("generated", list(generate_traces(seed)))
+    if records:
+        samples = [read_samples(item) for event in read_events(records) for item in event.records]
         traces = [
-            (rng.normal(item[:, :4000], noise), PRE_EVENT_S) for item in records for noise in NOISE_LEVELS
+            (rng.normal(item[:, :4000], noise), PRE_EVENT_S) for item in samples for noise in NOISE_LEVELS
         ]
         measure_quakes("recorded", traces)
-
-
-if __name__ == "__main__":
-    main()

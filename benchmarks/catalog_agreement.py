@@ -1,7 +1,5 @@
 """Compares the catalog's review of swarms that have no certificate with the live detector's decisions.
 
-python -m benchmarks.catalog_agreement [--first-seed S] [--seeds N] [--nodes MIN MAX] [--shares 0 --shares 1]
-
 A share is that of the nodes whose measurements reach the catalog.
 """
 
@@ -9,7 +7,6 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import map_seeds
 from benchmarks.quakes.cases import draw_network
@@ -52,7 +49,3 @@ def main(
         ["live", *(f"review, {share:.0%} measured" for share in shares)], totals, strict=True
     ):
         print("{}: {} quakes, {} missed, {} extra IDs, {} magnitudes off by over 1".format(name, *row))
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -1,7 +1,4 @@
-"""Measure the review of backlog that holds noise and one quake, and the storage that its picks take.
-
-Run from the repository root: python -m benchmarks.catalog_review
-"""
+"""Measure the review of backlog that holds noise and one quake, and the storage that its picks take."""
 
 import json
 import tempfile
@@ -9,7 +6,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import typer
 
 from quakemesh.catalog.archive import archive_picks
 from quakemesh.catalog.database import DATABASE_FILE_NAME, open_database
@@ -80,7 +76,3 @@ def main(node_count: int = 38_000, duration_s: float = 3600, seed: int = 1, run_
         with tempfile.TemporaryDirectory() as directory:
             result = measure_review(Path(directory), node_count, duration_s, run_seed)
         print(json.dumps({name: round(value, 3) for name, value in result.items()}), flush=True)
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -1,7 +1,6 @@
 """Time a reconnect storm: real pick logs and forwarders, on default settings, against `quakemesh catalog`.
 
 The catalog, its review process and its database get one core, and the nodes the others.
-Run from the repository root: python -m benchmarks.catalog_storm
 """
 
 import asyncio
@@ -20,7 +19,6 @@ from pathlib import Path
 
 import numpy as np
 import sqlalchemy as sa
-import typer
 import uvloop
 
 from quakemesh.catalog import schema
@@ -194,7 +192,3 @@ def main(
                 }
             )
         )
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -1,7 +1,5 @@
 """Measures how many of a quake's uploads one catalog process stores in a second.
 
-python -m benchmarks.catalog_throughput [--node-count N] [--connection-count C]
-
 Every node uploads three picks and a health report once. The requests are prepared in advance, and sent from
 one core over `connection_count` concurrent connections. The catalog has the other cores.
 """
@@ -17,7 +15,6 @@ import time
 from pathlib import Path
 
 import psutil
-import typer
 import uvloop
 
 from benchmarks.catalog_storm import start_catalog
@@ -99,7 +96,3 @@ def main(node_count: int = 20_000, connection_count: int = 2000, worker_count: i
         uvloop.run(measure_uploads(network, process, requests, connection_count))
         with open_database(network.config) as database:
             assert database.read(select_last_pick_id) == PICK_COUNT * node_count
-
-
-if __name__ == "__main__":
-    typer.run(main)

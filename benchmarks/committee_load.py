@@ -185,7 +185,3 @@ def main(
         print(f"quake {len(rows)}: {len(delays_s)} IDs, alert after {rows[-1][0]:.3f} s, CPU {cpu_s:.3f} s")
     for name, values in zip(("Alert", "CPU time of the busiest member"), np.transpose(rows), strict=True):
         print(f"{name}, s, mean / worst: {np.mean(values):.3f} / {max(values):.3f}")
-
-
-if __name__ == "__main__":
-    typer.run(main)

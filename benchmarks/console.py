@@ -1,7 +1,4 @@
-"""The console with a city's nodes and one quake's picks: response times and frame intervals in Chromium.
-
-Run from the repository root: `uv run python -m benchmarks.console`.
-"""
+"""The console with a city's nodes and one quake's picks: response times and frame intervals in Chromium."""
 
 import asyncio
 import itertools
@@ -11,7 +8,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import typer
 from playwright.async_api import expect
 
 from quakemesh.catalog.database import open_database
@@ -115,7 +111,3 @@ async def measure_console(directory, node_count, seed, screenshot_file):
 def main(nodes: int = 38_000, seed: int = 1, screenshot_file: Path | None = None):
     with tempfile.TemporaryDirectory() as directory:
         asyncio.run(measure_console(Path(directory), nodes, seed, screenshot_file))
-
-
-if __name__ == "__main__":
-    typer.run(main)

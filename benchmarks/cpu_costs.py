@@ -14,7 +14,6 @@ from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
-import typer
 import uvloop
 from nacl.signing import SigningKey
 
@@ -136,7 +135,3 @@ def main(node_count: int = 2000, seed: int = 0):
     print(Operations._make(map(round, costs)), f"from {len(rows)} inputs")
     print(f"Of those, µs: trigger {trigger_us:.0f}, pick log {log_us:.0f}, policy {policy_us:.0f}")
     print(f"The machine's speed: {measure_signature_us():.0f} µs for a signature")
-
-
-if __name__ == "__main__":
-    typer.run(main)

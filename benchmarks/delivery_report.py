@@ -1,4 +1,4 @@
-"""Checks the delivery report against the subscribers' own records: `python -m benchmarks.delivery_report`.
+"""Checks the delivery report against the subscribers' own records.
 
 Four gateways in two domains sit behind proxies that delay every packet, and get the alert at different times.
 One dies before the quake, and another while the receipts are sent. Pages and service workers run in Chromium,
@@ -19,7 +19,6 @@ from typing import Any
 
 import aiohttp
 import numpy as np
-import typer
 import uvloop
 from playwright.async_api import Browser, Page, async_playwright
 
@@ -206,7 +205,3 @@ async def check_report(directory: Path, page_count: int, stream_count: int, one_
 def main(page_count: int = 16, stream_count: int = 9000, one_way_delay_s: float = 0.05) -> None:
     with tempfile.TemporaryDirectory() as directory:
         uvloop.run(check_report(Path(directory), page_count, stream_count, one_way_delay_s))
-
-
-if __name__ == "__main__":
-    typer.run(main)

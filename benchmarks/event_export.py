@@ -1,7 +1,4 @@
-"""How closely `replay` repeats the first alert of the real mesh, run in virtual time, from its export.
-
-Run from the repository root: python -m benchmarks.event_export
-"""
+"""How closely `replay` repeats the first alert of the real mesh, run in virtual time, from its export."""
 
 import tempfile
 from collections import defaultdict
@@ -9,7 +6,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-import typer
 from msgspec.structs import replace
 
 from quakemesh.formats.timestamps import parse_time
@@ -83,7 +79,3 @@ def main(first_seed: int = 1, seed_count: int = 6):
         )
     nearest_m = (1000 * np.sort(member_distances_km)[:5]).round()
     print(f"of {len(member_distances_km)} public epicenters, the nearest to a member, in m: {nearest_m}")
-
-
-if __name__ == "__main__":
-    typer.run(main)

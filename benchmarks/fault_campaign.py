@@ -383,7 +383,7 @@ def print_summary(names: list[str], directories: list[Path]) -> bool:
     return not failures
 
 
-def run_campaign(
+def main(
     output_directory: Annotated[Path, typer.Option("--output")] = Path("runs/campaign"),
     node_count: Annotated[int, typer.Option("--nodes", min=40)] = 100,
     layout: Layout = "citywide",
@@ -415,7 +415,3 @@ def run_campaign(
         [name for name in cases if name in names], shard_directories or [output_directory]
     )
     raise typer.Exit(0 if has_passed else 1)
-
-
-if __name__ == "__main__":
-    typer.run(run_campaign)

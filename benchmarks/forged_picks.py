@@ -1,7 +1,4 @@
-"""Measures false and suppressed alerts while adjacent stolen keys send random picks, in virtual time.
-
-python -m benchmarks.forged_picks --nodes 100
-"""
+"""Measures false and suppressed alerts while adjacent stolen keys send random picks, in virtual time."""
 
 import itertools
 import os
@@ -52,7 +49,7 @@ def run_seed(node_count: int, key_count: int, seed: int) -> str:
     return "no alert"
 
 
-def run_benchmark(
+def main(
     node_count: Annotated[int, typer.Option("--nodes", min=40)] = 100,
     key_count: Annotated[int, typer.Option("--keys", min=1)] = 10,
     first_seed: int = 3000,
@@ -63,7 +60,3 @@ def run_benchmark(
         outcomes = Counter(pool.map(partial(run_seed, node_count, key_count), seeds))
     for outcome, count in sorted(outcomes.items()):
         print(f"{outcome}: {count} of {seed_count}")
-
-
-if __name__ == "__main__":
-    typer.run(run_benchmark)

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-import typer
 
 from benchmarks.network_commands import Run
 from quakemesh.administration.join.applications import Submission
@@ -131,7 +130,3 @@ def main(nodes: int = 38_000, sign_ups: int = 500, browser: bool = False, seed: 
         print(
             f"{label:44} median {statistics.median(values):6.2f}, worst {max(values):6.2f} of {len(values)}"
         )
-
-
-if __name__ == "__main__":
-    typer.run(main)

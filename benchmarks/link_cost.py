@@ -27,7 +27,3 @@ def main():
             assert receiver.receive_datagram(sender.table.outbox.pop().payload, source)
         times_us.append((time.process_time() - start_time) / PEER_COUNT * 1e6)
     print(f"first datagram {times_us[0]:.0f} µs; later ones {sum(times_us[1:]) / (ROUND_COUNT - 1):.1f} µs")
-
-
-if __name__ == "__main__":
-    main()

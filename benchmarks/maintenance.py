@@ -6,8 +6,6 @@ import tempfile
 import time
 from pathlib import Path
 
-import typer
-
 from quakemesh.formats.timestamps import parse_time
 from support.administration import later_release
 from support.administration.organizer import NODE_IDS, Organizer
@@ -50,7 +48,3 @@ async def run_maintenance(organizer, rotation_count):
 def main(rotations: int = 3):
     with tempfile.TemporaryDirectory() as directory:
         asyncio.run(run_maintenance(Organizer(Path(directory)), rotations))
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -4,7 +4,6 @@ Each run enrolls the homes, kills every member, gives every router a new address
 plays a quake into the nodes' standard input. A run fails unless every node logs the same alert.
 """
 
-import argparse
 import asyncio
 import contextlib
 import tempfile
@@ -56,16 +55,7 @@ async def measure_pilot(kind, home_count, seed):
         )
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--routers", nargs="+", choices=ROUTER_KINDS, default=ROUTER_KINDS)
-    parser.add_argument("--homes", type=int, default=20)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[11, 12, 13])
-    arguments = parser.parse_args()
-    for seed in arguments.seeds:
-        for kind in arguments.routers:
-            asyncio.run(measure_pilot(kind, arguments.homes, seed))
-
-
-if __name__ == "__main__":
-    main()
+def main(routers: list[str] = ROUTER_KINDS, homes: int = 20, seeds: list[int] = (11, 12, 13)):
+    for seed in seeds:
+        for kind in routers:
+            asyncio.run(measure_pilot(kind, homes, seed))

@@ -1,11 +1,13 @@
 """Latency, recovery time, idle traffic and relay load behind modelled home routers, in virtual time."""
 
-import argparse
 import itertools
 import math
 from collections import Counter
+from types import SimpleNamespace
+from typing import Annotated, Literal
 
 import numpy as np
+import typer
 
 from quakemesh.protocol.relay_assignment import RelayAssignment
 from quakemesh.protocol.topology import REPLICA_COUNT
@@ -138,7 +140,16 @@ def measure_relay_load(arguments):
         )
 
 
-def main():
+def main(
+    measurement: Literal["latency", "recovery", "idle", "congestion", "relay-load"],
+    routers: list[str] = tuple(ROUTER_PATTERNS),
+    faults: list[str] = FAULTS,
+    homes: int = 20,
+    ipv6_share: Annotated[float, typer.Option(help="Of all homes, for congestion.")] = 0.0,
+    ipv6_only_share: Annotated[float, typer.Option(help="Included in --ipv6-share.")] = 0.0,
+    first_seed: int = 1000,
+    seed_count: int = 20,
+):
     measurements = {
         "latency": measure_latency,
         "recovery": measure_recovery,
@@ -146,19 +157,12 @@ def main():
         "congestion": measure_congestion,
         "relay-load": measure_relay_load,
     }
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("measurement", choices=measurements)
-    parser.add_argument("--routers", nargs="+", choices=ROUTER_PATTERNS, default=list(ROUTER_PATTERNS))
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
-    parser.add_argument("--homes", type=int, default=20)
-    parser.add_argument("--ipv6-share", type=float, default=0.0, help="of all homes, for congestion")
-    parser.add_argument("--ipv6-only-share", type=float, default=0.0, help="included in --ipv6-share")
-    parser.add_argument("--first-seed", type=int, default=1000)
-    parser.add_argument("--seed-count", type=int, default=20)
-    arguments = parser.parse_args()
-    arguments.seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
-    measurements[arguments.measurement](arguments)
-
-
-if __name__ == "__main__":
-    main()
+    arguments = SimpleNamespace(
+        routers=routers,
+        faults=faults,
+        homes=homes,
+        ipv6_share=ipv6_share,
+        ipv6_only_share=ipv6_only_share,
+        seeds=range(first_seed, first_seed + seed_count),
+    )
+    measurements[measurement](arguments)

@@ -10,7 +10,6 @@ from collections import defaultdict
 from pathlib import Path
 
 import psutil
-import typer
 
 from benchmarks.roster import register_stations
 from quakemesh.administration.network import Network
@@ -115,7 +114,3 @@ def main(nodes: int = 38_000, seed: int = 1, runs: int = 3):
         print(
             f"{label:36} median {statistics.median(values):6.2f}, worst {max(values):6.2f} of {len(values)}"
         )
-
-
-if __name__ == "__main__":
-    typer.run(main)

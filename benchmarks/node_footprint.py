@@ -20,7 +20,6 @@ from typing import Literal
 
 import numpy as np
 import psutil
-import typer
 from msgspec.structs import replace
 
 from benchmarks.counting_proxy import CountingProxy
@@ -241,7 +240,3 @@ def main(
                 Path(directory), generate_city(nodes, "citywide", seed), sensor, idle_s, quakes, seed
             )
         )
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -1,14 +1,16 @@
 """Times an alarm from the gateways to the subscribers of every area's topic, on a real ntfy server."""
 
-import argparse
 import asyncio
 import contextlib
 import math
 import tempfile
 import time
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Annotated
 
 import numpy as np
+import typer
 import uvloop
 from msgspec.structs import replace
 from yarl import URL
@@ -121,16 +123,13 @@ async def measure_alarms(options, directory):
                 print(f"  {len(phone_delays_s)} phones alarmed: p50 {median_s:.2f} s, p99 {p99_s:.2f} s")
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--area-km2", type=float, default=1400)
-    parser.add_argument("--gateways", type=int, default=1)
-    parser.add_argument("--alarms", type=int, default=5)
-    parser.add_argument("--phones", type=int, default=0, help="Further subscribers, spread over the topics.")
+def main(
+    area_km2: float = 1400,
+    gateways: int = 1,
+    alarms: int = 5,
+    phones: Annotated[int, typer.Option(help="Further subscribers, spread over the topics.")] = 0,
+):
+    arguments = SimpleNamespace(area_km2=area_km2, gateways=gateways, alarms=alarms, phones=phones)
     raise_open_file_limit(100_000)
     with tempfile.TemporaryDirectory() as directory:
-        uvloop.run(measure_alarms(parser.parse_args(), Path(directory)))
-
-
-if __name__ == "__main__":
-    main()
+        uvloop.run(measure_alarms(arguments, Path(directory)))

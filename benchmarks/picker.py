@@ -1,7 +1,4 @@
-"""Measures the picker and the waveform generator: accuracy, false picks, re-arming and CPU time.
-
-uv run python benchmarks/picker.py [--seed S]
-"""
+"""Measures the picker and the waveform generator: accuracy, false picks, re-arming and CPU time."""
 
 import time
 from collections import Counter
@@ -9,7 +6,6 @@ from itertools import chain
 
 import msgspec
 import numpy as np
-import typer
 
 from quakemesh.seismology.picking.picker import Picker
 from quakemesh.seismology.types import SampleBlock, Trigger
@@ -154,7 +150,3 @@ def main(seed: int = 1):
         measure_second_quake(seed, *case)
     measure_glitch_picks(seed)
     measure_noise_picks(seed)
-
-
-if __name__ == "__main__":
-    typer.run(main)

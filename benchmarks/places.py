@@ -1,6 +1,5 @@
 """What pages with a second place cost a gateway core: the real fan-out in virtual time, at a fixed rate."""
 
-import argparse
 from collections import defaultdict
 from unittest import mock
 
@@ -77,12 +76,8 @@ def compute_delays_s(versions, received_times, positions, selection):
     )
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--magnitudes", type=float, nargs="+", default=[5.0, 6.0, 6.5, 7.0])
-    quakes = [
-        record_versions(magnitude, seed) for seed, magnitude in enumerate(parser.parse_args().magnitudes, 1)
-    ]
+def main(magnitudes: list[float] = (5.0, 6.0, 6.5, 7.0)):
+    quakes = [record_versions(magnitude, seed) for seed, magnitude in enumerate(magnitudes, 1)]
     rng = np.random.default_rng(0)
     places = [LATITUDE, LONGITUDE] + rng.uniform(-1, 1, (PAGE_COUNT, 2, 2)) * HALF_WIDTHS_DEGREES
     for share, uses_second_streams in [(0, False), (0.3, False), (0.3, True)]:
@@ -109,7 +104,3 @@ def main():
                 print(
                     "  {} place: p50 {:.2f} s, p99 {:.2f} s".format(name, *np.quantile(values, [0.5, 0.99]))
                 )
-
-
-if __name__ == "__main__":
-    main()

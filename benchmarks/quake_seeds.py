@@ -6,8 +6,8 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-from fault_campaign import Report, format_latency, read_report, run_case
 
+from benchmarks.fault_campaign import Report, format_latency, read_report, run_case
 from quakemesh.simulation.scenario import load_scenario
 
 ODD_SEED_SITE_DELAY_S = 0.2
@@ -46,7 +46,7 @@ def describe_run(report: Report) -> list[object]:
     ]
 
 
-def run_seeds(
+def main(
     seeds: Annotated[str, typer.Option(help="FIRST-LAST, or one seed. Odd seeds have site delays.")] = "1-10",
     layouts: str = "citywide,district",
     node_count: Annotated[int, typer.Option("--nodes")] = 1000,
@@ -75,7 +75,3 @@ def run_seeds(
             *group, len(reports), passed_count, *(format_latency(reports, name) for name in LATENCY_NAMES)
         )
     raise typer.Exit(0 if all(report["passed"] for report in itertools.chain(*group_reports.values())) else 1)
-
-
-if __name__ == "__main__":
-    typer.run(run_seeds)

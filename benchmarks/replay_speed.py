@@ -57,7 +57,3 @@ def main(nodes: int = 38_000, seed: int = 1):
         f"{HOUR_S / duration_s:.0f} times real time"
     )
     raise typer.Exit(event_count != 1)
-
-
-if __name__ == "__main__":
-    typer.run(main)

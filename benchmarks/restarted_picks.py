@@ -1,11 +1,8 @@
 """Counts the checker's violations when many nodes restart just after a noise burst or a quake's onset.
 
-python -m benchmarks.restarted_picks FIRST_SEED SEED_COUNT [--workers N]
-
 Each seed runs twice in virtual time: with and without the report of saved picks at a start.
 """
 
-import argparse
 import random
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -62,19 +59,10 @@ def run_seed(seed: int) -> OutcomeCounts:
     return counts
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("first_seed", type=int)
-    parser.add_argument("seed_count", type=int)
-    parser.add_argument("--workers", type=int, default=2)
-    arguments = parser.parse_args()
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
-    with ProcessPoolExecutor(arguments.workers) as pool:
+def main(first_seed: int, seed_count: int, workers: int = 2) -> None:
+    seeds = range(first_seed, first_seed + seed_count)
+    with ProcessPoolExecutor(workers) as pool:
         counts = sum(pool.map(run_seed, seeds), OutcomeCounts())
     print("cause, outcome: without, with saved picks")
     for cause, outcome in sorted({key[:2] for key in counts}):
         print(f"{cause}, {outcome}: {counts[cause, outcome, False]}, {counts[cause, outcome, True]}")
-
-
-if __name__ == "__main__":
-    main()

@@ -5,7 +5,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import typer
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
@@ -64,7 +63,3 @@ def main(nodes: int = 38_000, seed: int = 1):
                 for index in rng.choice(nodes, move_count, replace=False):
                     membership.move_member(registry, replace(stations[index], site_id=f"new-{index}"))
             roster = measure_update(f"{move_count} scattered moves", network, key, roster)
-
-
-if __name__ == "__main__":
-    typer.run(main)

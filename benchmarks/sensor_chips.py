@@ -1,7 +1,4 @@
-"""The times, delay and CPU cost of the chip drivers, on emulated chips. See journal/sensor-chips.md.
-
-python -m benchmarks.sensor_chips
-"""
+"""The times, delay and CPU cost of the chip drivers, on emulated chips. See journal/sensor-chips.md."""
 
 import asyncio
 import contextlib
@@ -81,7 +78,7 @@ async def measure_real_run(emulator_type, config):
     return format_percentiles_ms(times - true_times), format_percentiles_ms(delays_s), f"{cpu_ms:.1f}"
 
 
-if __name__ == "__main__":
+def main():
     print("Times are p50 / p99 / maximum in ms.\n")
     print("| Chip | Virtual: error | Segments in 90 s | Picks | Real: error | From the FIFO | CPU, ms/s |")
     with tempfile.NamedTemporaryFile() as bus_file:

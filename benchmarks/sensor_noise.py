@@ -1,12 +1,9 @@
 """Measures the picker and the mesh with sensors that are as noisy as their data sheets allow.
 
-python -m benchmarks.sensor_noise FIRST_SEED SEED_COUNT [--workers N]
-
 Every quake runs in virtual time on 30 nodes, once for each mix of sensors. There are no bursts of noise:
 the generator scales them to each sensor's noise, so they would be stronger in the noisier mixes.
 """
 
-import argparse
 import random
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
@@ -60,18 +57,13 @@ def run_case(seed, magnitude, mix):
     return receipts[0].received_time - START_TIME - FIRST_P_S, receipts[-1].alert.magnitude
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("first_seed", type=int)
-    parser.add_argument("seed_count", type=int)
-    parser.add_argument("--workers", type=int, default=2)
-    arguments = parser.parse_args()
+def main(first_seed: int, seed_count: int, workers: int = 2):
     count_noise_picks()
     futures = defaultdict(list)
-    with ProcessPoolExecutor(arguments.workers) as pool:
+    with ProcessPoolExecutor(workers) as pool:
         for magnitude in MAGNITUDES:
             for mix in MIXES:
-                for seed in range(arguments.first_seed, arguments.first_seed + arguments.seed_count):
+                for seed in range(first_seed, first_seed + seed_count):
                     futures[magnitude, mix].append(pool.submit(run_case, seed, magnitude, mix))
         for (magnitude, mix), items in futures.items():
             alerts = [result for item in items if (result := item.result())]
@@ -80,7 +72,3 @@ def main():
                 latency_s, estimate = np.median(alerts, axis=0)
                 text += f"; medians {latency_s:.2f} s and M{estimate:.1f}"
             print(text, flush=True)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,4 @@
-"""Times the rescuers' map while the catalog takes a city's picks: `python -m benchmarks.shaking_load`.
+"""Times the rescuers' map while the catalog takes a city's picks.
 
 Three associators of each district post the generator's peaks as its S wave passes. Meanwhile every node
 uploads in its slot, an operator polls the grid, and 64 gateway workers poll the public map. The catalog has
@@ -15,7 +15,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import typer
 import uvloop
 from msgspec.structs import replace
 
@@ -132,7 +131,3 @@ def main(node_count: int = 38_000, seed: int = 1, has_map: bool = True):
         start_catalog(stack, network)
         os.sched_setaffinity(0, [client_core])
         uvloop.run(measure_map(network, quake, peaks, s_delays_s, requests, has_map))
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -1,4 +1,4 @@
-"""Compares the rescuers' map with the generator's true field: `python -m benchmarks.shaking_map`.
+"""Compares the rescuers' map with the generator's true field.
 
 The picker, the mesh and the associators' reports are the real ones, in virtual time. Sites lose their power
 or their link as the S wave reaches them, at random or where it is strongest.
@@ -11,7 +11,6 @@ from collections import defaultdict
 from collections.abc import Callable
 
 import numpy as np
-import typer
 
 from quakemesh.catalog.shaking.grid import build_grid
 from quakemesh.catalog.shaking.sites import merge_reports, reduce_to_sites
@@ -174,7 +173,3 @@ def main(
         measure_map(
             node_count, "district" if is_dense else "citywide", seed, magnitude, failed_share, fails_strongest
         )
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -43,7 +43,7 @@ async def measure_alarm(directory, interrupts_drill):
         return relay_time - start_time, audio.chunks[0][0] - start_time
 
 
-async def main():
+async def measure_outputs():
     for interrupts_drill in (False, True):
         delays_s = []
         for _ in range(RUN_COUNT):
@@ -54,5 +54,5 @@ async def main():
             print(f"{label}: median {np.median(values_ms):.1f} ms, worst {values_ms.max():.1f} ms")
 
 
-if __name__ == "__main__":
-    asyncio.run(main())
+def main():
+    asyncio.run(measure_outputs())

@@ -8,7 +8,6 @@ import math
 from collections import Counter
 
 import numpy as np
-import typer
 from msgspec.structs import astuple, replace
 
 from benchmarks.detection.common import FIRST_SEED, map_seeds
@@ -157,7 +156,3 @@ def main(first_seed: int = FIRST_SEED, seed_count: int = 40, workers: int = 3):
     for name in ("italy-2016-picks", "ridgecrest-2019-picks"):
         print_rates(name, map_seeds(read_network, (name,), first_seed, seed_count // 2, workers).values())
     print_real_amplitudes()
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -1,17 +1,17 @@
 """Checks in virtual time that strong shaking always alarms, in sequences that confuse event identity.
 
-python benchmarks/strong_shaking.py FIRST_SEED SEED_COUNT [--family NAME...] [--nodes N] [--workers N]
-
 The family `faults` has the schedules of virtual_campaign.py.
 """
 
-import argparse
 import os
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import product
+from typing import Annotated
+
+import typer
 
 from quakemesh.simulation.checker.verdict import Verdict
 from quakemesh.simulation.virtual.random_faults import build_random_cluster
@@ -32,21 +32,20 @@ def run_trial(node_count: int | None, trial: tuple[int, str]) -> tuple[Verdict, 
     return verdict, {item.kind for item in result.violations} - verdict.violation_counts.keys()
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("first_seed", type=int)
-    parser.add_argument("seed_count", type=int)
-    parser.add_argument("--family", nargs="+", choices=[*FAMILIES, "faults"], default=list(FAMILIES))
-    parser.add_argument("--nodes", type=int, help="instead of 16 to 100")
-    parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
-    arguments = parser.parse_args()
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
-    trials = list(product(seeds, arguments.family))
-    with ProcessPoolExecutor(arguments.workers) as pool:
-        outcomes = dict(zip(trials, pool.map(partial(run_trial, arguments.nodes), trials), strict=True))
+def main(
+    first_seed: int,
+    seed_count: int,
+    families: Annotated[list[str], typer.Option("--family", help="These, or `faults`.")] = tuple(FAMILIES),
+    nodes: Annotated[int | None, typer.Option(help="Instead of 16 to 100.")] = None,
+    workers: int = len(os.sched_getaffinity(0)),
+) -> None:
+    seeds = range(first_seed, first_seed + seed_count)
+    trials = list(product(seeds, families))
+    with ProcessPoolExecutor(workers) as pool:
+        outcomes = dict(zip(trials, pool.map(partial(run_trial, nodes), trials), strict=True))
     print("| Family | Runs | Alarms judged | Absent | Late | Failed seeds | Runs with other violations |")
     print("|---|--:|--:|--:|--:|---|---|")
-    for family in arguments.family:
+    for family in families:
         verdicts = {seed: outcomes[seed, family][0] for seed in seeds}
         counts = sum((Counter(item.violation_counts) for item in verdicts.values()), Counter[str]())
         other_counts = Counter(kind for seed in seeds for kind in outcomes[seed, family][1])
@@ -57,7 +56,3 @@ def main() -> None:
             f"| {', '.join(f'{kind} {count}' for kind, count in sorted(other_counts.items()))} |"
         )
     sys.exit(not all(verdict.passed for verdict, _ in outcomes.values()))
-
-
-if __name__ == "__main__":
-    main()

@@ -1,12 +1,8 @@
 """Runs random fault schedules in virtual time and judges each history.
 
-python benchmarks/virtual_campaign.py FIRST_SEED SEED_COUNT [--seed-file FILE] [--workers N] [--output FILE]
-python benchmarks/virtual_campaign.py FIRST_SEED SEED_COUNT --results FILE...
-
 --dense-nodes selects the schedules of dense_faults.py. --nodes-per-core charges CPU time to either kind.
 """
 
-import argparse
 import gc
 import os
 import statistics
@@ -16,9 +12,11 @@ from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 import numpy as np
+import typer
 
 from quakemesh.simulation.checker.uniqueness import measure_merge_delays
 from quakemesh.simulation.virtual.cpu import Hardware
@@ -165,32 +163,32 @@ def read_outcomes(seeds: list[int], result_files: list[Path]) -> list[Outcome]:
     ]
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("first_seed", type=int)
-    parser.add_argument("seed_count", type=int)
-    parser.add_argument("--seed-file", type=Path, help="further seeds, separated by white space")
-    parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--dense-nodes", type=int, help="run an M6.5 under this many nodes at city density")
-    parser.add_argument("--operations", action="store_true", help="roster changes, swarms, long partitions")
-    parser.add_argument("--nodes-per-core", type=float, help="charge CPU time, on cores that nodes share")
-    parser.add_argument("--slowdown", type=float, default=1.0, help="multiplies the charged CPU time")
-    files = parser.add_mutually_exclusive_group()
-    files.add_argument("--output", type=Path, default=os.devnull, help="write one JSON line for each seed")
-    files.add_argument("--results", type=Path, nargs="+", help="run nothing, and read these output files")
-    arguments = parser.parse_args()
-    seeds = list(range(arguments.first_seed, arguments.first_seed + arguments.seed_count))
-    if arguments.seed_file is not None:
-        seeds += map(int, arguments.seed_file.read_text().split())
-    if arguments.results:
-        outcomes = read_outcomes(seeds, arguments.results)
+def main(
+    first_seed: int,
+    seed_count: int,
+    seed_file: Annotated[Path | None, typer.Option(help="Further seeds, separated by white space.")] = None,
+    workers: int = len(os.sched_getaffinity(0)),
+    dense_nodes: Annotated[
+        int | None, typer.Option(help="Run an M6.5 under this many nodes at city density.")
+    ] = None,
+    operations: Annotated[bool, typer.Option(help="Roster changes, swarms and long partitions.")] = False,
+    nodes_per_core: Annotated[
+        float | None, typer.Option(help="Charge CPU time, on cores that nodes share.")
+    ] = None,
+    slowdown: Annotated[float, typer.Option(help="Multiplies the charged CPU time.")] = 1.0,
+    output: Annotated[Path, typer.Option(help="Write one JSON line for each seed.")] = Path(os.devnull),
+    results: Annotated[
+        list[Path] | None, typer.Option(help="Run nothing, and read these output files.")
+    ] = None,
+) -> None:
+    seeds = list(range(first_seed, first_seed + seed_count))
+    if seed_file is not None:
+        seeds += map(int, seed_file.read_text().split())
+    if results:
+        outcomes = read_outcomes(seeds, results)
     else:
-        hardware = arguments.nodes_per_core and Hardware(arguments.nodes_per_core, arguments.slowdown)
-        mode = Mode(arguments.dense_nodes, hardware, arguments.operations)
-        outcomes = run_seeds(seeds, mode, arguments.workers, arguments.output)
+        hardware = nodes_per_core and Hardware(nodes_per_core, slowdown)
+        mode = Mode(dense_nodes, hardware, operations)
+        outcomes = run_seeds(seeds, mode, workers, output)
     print_table(outcomes)
     sys.exit(any(outcome.violations for outcome in outcomes))
-
-
-if __name__ == "__main__":
-    main()

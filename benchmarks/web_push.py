@@ -1,4 +1,4 @@
-"""Times one push sender: `python -m benchmarks.web_push`. Needs Debian's nginx and libnginx-mod-http-echo.
+"""Times one push sender. Needs Debian's nginx and libnginx-mod-http-echo.
 
 The catalog, in its own process, has the whole city's list, and the sender takes one core's share of it. The
 push service is nginx on loopback, with TLS, HTTP/2 and a delay, so no vendor's own time is included. It logs
@@ -19,7 +19,6 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 import psutil
-import typer
 import uvloop
 
 from quakemesh.catalog.config import CatalogConfig
@@ -225,7 +224,3 @@ def main(
                 Path(name), count, gateway_count, worker_count, response_delay_s, interval_s, down_urls
             )
         )
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -1,1 +1,1 @@
-"""The catalog with a month of picks: `python -m benchmarks.catalog_month --help`."""
+"""The catalog with a month of picks: `python -m benchmarks catalog_month --help`."""

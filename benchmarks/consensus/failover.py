@@ -93,7 +93,7 @@ def format_percentiles(values):
     return " / ".join(f"{value:.2f}" for value in np.percentile(values, [50, 90, 100], method="higher"))
 
 
-def measure_failover(
+def main(
     first_seed: int,
     seed_count: int,
     networks: Annotated[list[str] | None, typer.Option("--network", help=", ".join(NETWORKS))] = None,
@@ -122,7 +122,3 @@ def measure_failover(
             " ".join(map(str, late_seeds)),
         )
         print("|", " | ".join((*case, *cells)), "|")
-
-
-if __name__ == "__main__":
-    typer.run(measure_failover)

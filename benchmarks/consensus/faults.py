@@ -157,7 +157,3 @@ def main(
         output.write_bytes(msgspec.json.Encoder().encode_lines(outcomes))
     print_summary(outcomes)
     raise typer.Exit(any(outcome.violations for outcome in outcomes))
-
-
-if __name__ == "__main__":
-    typer.run(main)

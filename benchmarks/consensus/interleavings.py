@@ -37,7 +37,3 @@ def main():
         print(f"| {name} | {result.state_count:,} | {time.process_time() - start_s:.0f} |", flush=True)
         if result.violations:
             sys.exit("\n".join(map(str, [result.violations, *result.trace])))
-
-
-if __name__ == "__main__":
-    main()

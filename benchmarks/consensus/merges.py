@@ -13,7 +13,7 @@ from support.mesh.long_partition import PartitionedCluster
 _DRILL_DELAYS_S = (3, 10, 20, 30)
 
 
-def measure_merges(
+def main(
     quake_count: int,
     node_count: Annotated[int, typer.Option("--nodes")] = 64,
     interval_s: Annotated[float, typer.Option("--interval", help="Seconds between quakes.")] = 200.0,
@@ -41,7 +41,3 @@ def measure_merges(
         times_s = [receipt.received_time - order_time for receipt in receipts] or [math.inf]
         print(f"{event_id}: {len(receipts)} receivers, {min(times_s):.2f} to {max(times_s):.2f} s")
     raise typer.Exit(max(delays_s) > MERGE_DELAY_S_MAX)
-
-
-if __name__ == "__main__":
-    typer.run(measure_merges)

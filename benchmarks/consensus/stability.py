@@ -7,8 +7,6 @@ import random
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-import typer
-
 from quakemesh.simulation.scenario import LinkSpec, OfflineFault
 from support.mesh.harness import ScriptedCluster
 
@@ -31,7 +29,3 @@ def main(first_seed: int, seed_count: int, hours: int = 6, unstable_share: float
         seeds = range(first_seed, first_seed + seed_count)
         counts = list(pool.map(partial(count_changes, hours, unstable_share), seeds))
     print(f"changes in {hours} h by seed: {counts}; {sum(counts) * 24 / hours / seed_count:.1f} a day")
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -7,7 +7,6 @@ import json
 from pathlib import Path
 
 import numpy as np
-import typer
 
 from benchmarks.decision.candidates import NOISE_LOG_WEIGHT, find_peaks, load_candidates
 from quakemesh.seismology.classification.model import WEIGHTS_PATH, load_model
@@ -31,7 +30,3 @@ def main(weights: Path, paths: list[Path], output: Path = WEIGHTS_PATH):
         last_layer[-1] = [round(bias + offset, 3) for bias in last_layer[-1]]
     output.write_text(json.dumps(fields, separators=(",", ":")) + "\n")
     print(f"offset {offset:.1f}")
-
-
-if __name__ == "__main__":
-    typer.run(main)

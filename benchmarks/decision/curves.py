@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import numpy as np
-import typer
 
 from benchmarks.decision.candidates import FAMILY_CLASSES, find_peaks, load_candidates
 from benchmarks.decision.evaluate import DEADLINE_S, LIVE_COUNT_EDGES, UNTIMED_FAMILIES
@@ -51,7 +50,3 @@ def main(paths: list[Path]):
     np.minimum(coda_log_odds, log_odds + gains, out=log_odds, where=gains > 0)
     print_calibration(find_peaks(candidates, log_odds))
     print_curves(candidates, log_odds, np.isin(candidates.cases.family, list(FAMILY_CLASSES)))
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -123,7 +123,3 @@ def print_report(paths: list[Path]):
     print("group | quakes | p50/p90 s | late or never | never | false alerts | alarms | their main causes")
     for key, outcomes in sorted(groups.items()):
         print(" ".join(map(str, key)), *describe_outcomes(outcomes), sep=" | ")
-
-
-if __name__ == "__main__":
-    app()

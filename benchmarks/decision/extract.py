@@ -8,7 +8,6 @@ from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
-import typer
 
 from benchmarks.decision.candidates import save_candidates
 from benchmarks.decision.overlaps import CaseSet, generate_case_set
@@ -103,7 +102,3 @@ def main(
 ):
     load_noise_records(split)
     save_cases(output, map_seeds(record_seed, (split, case_set), first_seed, seeds, workers))
-
-
-if __name__ == "__main__":
-    typer.run(main)

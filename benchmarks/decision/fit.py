@@ -199,7 +199,3 @@ def main(
         "layers": [layer.round(3).tolist() for layer in layers],
     }
     output.write_text(json.dumps(fields, separators=(",", ":")) + "\n")
-
-
-if __name__ == "__main__":
-    typer.run(main)

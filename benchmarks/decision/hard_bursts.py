@@ -8,7 +8,6 @@ import math
 from pathlib import Path
 
 import numpy as np
-import typer
 
 from benchmarks.decision.extract import save_cases, tabulate_case
 from benchmarks.decision.networks import draw_live_nodes
@@ -77,7 +76,3 @@ def record_seed(seed):
 
 def main(output: Path, first_seed: int = 0, seeds: int = 100, workers: int = 2):
     save_cases(output, map_seeds(record_seed, (), first_seed, seeds, workers))
-
-
-if __name__ == "__main__":
-    typer.run(main)

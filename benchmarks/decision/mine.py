@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import numpy as np
-import typer
 
 from benchmarks.decision.candidates import label_candidates, load_candidates, save_candidates
 from quakemesh.seismology.classification.model import load_model
@@ -23,7 +22,3 @@ def main(weights: Path, output: Path, paths: list[Path]):
         candidates.case_indexes[is_kept], minlength=len(candidates.cases)
     )
     save_candidates(output, candidates.cases, {name: column[is_kept] for name, column in columns.items()})
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -4,7 +4,6 @@ import math
 from collections import defaultdict
 
 import numpy as np
-import typer
 
 from benchmarks.decision.evaluate import FIRST_TEST_SEED
 from benchmarks.detection.common import find_decision_time, format_percentiles, map_seeds
@@ -40,7 +39,3 @@ def main(split: str = "test", first_seed: int = FIRST_TEST_SEED, seeds: int = 10
             latencies,
             sep=" | ",
         )
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -1,4 +1,4 @@
-"""Detection benchmarks. Run each with `uv run --group benchmark python -m benchmarks.detection.NAME`."""
+"""Detection benchmarks. Run each with `uv run --group benchmark python -m benchmarks detection.NAME`."""
 
 import os
 

@@ -1,7 +1,6 @@
 """The pick-level generator beside the picker on synthetic waveforms, for the same cities and quakes."""
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import FIRST_SEED, build_city, format_percentiles, map_seeds
 from benchmarks.detection.waveform_picks import pick_city
@@ -56,7 +55,3 @@ def main(first_seed: int = FIRST_SEED, seeds: int = 40, workers: int = 2):
             f"late by p10/p50/p90 {format_percentiles(delays_s, (10, 50, 90))} s, "
             f"amplitude {format_percentiles(100 * amplitudes[np.isfinite(amplitudes)], (10, 50, 90))} cm/s²"
         )
-
-
-if __name__ == "__main__":
-    typer.run(main)

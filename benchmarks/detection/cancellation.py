@@ -92,7 +92,3 @@ def main(
             f"p50/max {format_percentiles(delays_s, (50, 100))} s after the alert",
             flush=True,
         )
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -93,7 +93,3 @@ def main(
 ):
     for name in (name for item in names for name in GROUPS.get(item, [item])):
         print_outcomes(name, map_seeds(run_case, (name, nodes, layout, updates), first_seed, seeds, workers))
-
-
-if __name__ == "__main__":
-    typer.run(main)

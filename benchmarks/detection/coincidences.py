@@ -12,7 +12,6 @@ from collections import defaultdict
 from itertools import combinations
 
 import numpy as np
-import typer
 from msgspec.structs import replace
 
 from benchmarks.detection.common import (
@@ -194,7 +193,3 @@ def main(
             [row[0] for row in alerts[:8]],
             sep=" | ",
         )
-
-
-if __name__ == "__main__":
-    typer.run(main)

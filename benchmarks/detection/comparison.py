@@ -8,7 +8,6 @@ import time
 from functools import partial
 
 import numpy as np
-import typer
 from msgspec.structs import replace
 
 from benchmarks.detection.baselines import (
@@ -90,7 +89,3 @@ def main(
         counts = (sum(case[method][0] for case in results[name]) for name in CASES)
         cpu_ms = 1000 * np.median([case[method][1] for case in results["quake"]])
         print(method, *counts, f"{cpu_ms:.1f}", sep=" | ")
-
-
-if __name__ == "__main__":
-    typer.run(main)

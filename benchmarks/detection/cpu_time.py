@@ -5,7 +5,6 @@ from collections import defaultdict
 from itertools import groupby
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import FIRST_SEED, build_city, format_percentiles
 from quakemesh.seismology.detector import Detector
@@ -41,7 +40,3 @@ def main(nodes: int = 2500, first_seed: int = FIRST_SEED, seeds: int = 10):
                 phase = "after detection"
     for phase, values in durations_ms.items():
         print(f"{phase}: p50/p99 of {len(values)} calls {format_percentiles(values)} ms")
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -6,7 +6,6 @@ Each seed is one network and quake of `fragments`, with several bursts in turn, 
 from collections import Counter
 
 import numpy as np
-import typer
 from msgspec.structs import replace
 
 from benchmarks.detection.common import FIRST_SEED, build_city, map_seeds
@@ -72,7 +71,3 @@ def main(first_seed: int = FIRST_SEED, seeds: int = 700, workers: int = 2):
     print(f"{len(rows)} alerts")
     for name, counts in zip(("true picks", "false picks", "event IDs"), zip(*rows, strict=True), strict=True):
         print(f"alerts by their count of {name}: {dict(sorted(Counter(counts).items()))}")
-
-
-if __name__ == "__main__":
-    typer.run(main)

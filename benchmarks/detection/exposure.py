@@ -3,7 +3,6 @@
 import time
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import FIRST_SEED, build_city, list_picks, map_seeds
 from quakemesh.replay.engine import replay_picks
@@ -57,7 +56,3 @@ def main(
         f"{nodes} nodes, {layout}, {seeds} h, {pick_count} picks: {event_count} false alerts {failed_seeds}, "
         f"{seeds * HOUR_S / cpu_s:.0f} times real time per core"
     )
-
-
-if __name__ == "__main__":
-    typer.run(main)

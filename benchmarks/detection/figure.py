@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import numpy as np
-import typer
 from matplotlib.figure import Figure
 
 from quakemesh.simulation.city import generate_city
@@ -40,7 +39,3 @@ def main(output: Path = Path("docs/images/detection.png")):
     columns[0][1].set_ylabel("Pick time (s)")
     figure.colorbar(markers, ax=columns, label="Pick time (s)")
     figure.savefig(output, dpi=80)
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -1,7 +1,6 @@
 """How often ten adjacent nodes that report a strong wave convince the detector among silent nodes."""
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import FIRST_SEED, find_decision_time, map_seeds
 from benchmarks.detection.waveform_picks import sort_picks
@@ -42,7 +41,3 @@ def main(first_seed: int = FIRST_SEED, seeds: int = 100, workers: int = 2):
             for count in NODE_COUNTS
         )
         print(layout, *(sum(result.values()) for result in results), sep=" | ")
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -8,7 +8,6 @@ from collections import defaultdict
 from typing import NamedTuple
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import (
     FIRST_SEED,
@@ -136,7 +135,3 @@ def main(first_seed: int = FIRST_SEED, seeds: int = 700, workers: int = 2):
             f"{false_alerts[:, -1].sum()} of {len(rows)}",
             sep=" | ",
         )
-
-
-if __name__ == "__main__":
-    typer.run(main)

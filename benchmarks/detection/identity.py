@@ -9,7 +9,6 @@ from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import FIRST_SEED, build_city, map_seeds
 from quakemesh.seismology.detector import Detector
@@ -103,7 +102,3 @@ def main(first_seed: int = FIRST_SEED, seeds: int = 500, workers: int = 2):
         f"{seeds} quakes, {FRAGMENT_COUNT} fragments each: {split_count} of {pair_count} pairs of solutions "
         f"do not match, in {len(split_seeds)} quakes {split_seeds[:10]}"
     )
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -7,7 +7,6 @@ import math
 from collections import defaultdict
 
 import numpy as np
-import typer
 
 from benchmarks.decision.evaluate import DEADLINE_S
 from benchmarks.detection.common import FIRST_SEED, format_percentiles, list_picks, map_seeds
@@ -98,7 +97,3 @@ def main(first_seed: int = FIRST_SEED, seeds: int = 100, workers: int = 2):
         f"{(latencies_s > DEADLINE_S).sum()} late or missed,",
         f"p50/p90 {format_percentiles(latencies_s[np.isfinite(latencies_s)], (50, 90))} s",
     )
-
-
-if __name__ == "__main__":
-    typer.run(main)

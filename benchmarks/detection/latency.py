@@ -1,7 +1,6 @@
 """The time from the first P wave to the first district's decision, with waveforms and the picker."""
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import (
     FIRST_SEED,
@@ -49,7 +48,3 @@ def main(
         f"p50/p99/max {format_percentiles(latencies_s, (50, 99, 100))} s; "
         f"slowest seed {max(results, key=results.get)}"
     )
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -94,7 +94,3 @@ def main(
                 f"{extra_counts.sum():.0f} extra events, {siren_shares.mean():.1%} of sirens",
                 flush=True,
             )
-
-
-if __name__ == "__main__":
-    typer.run(main)

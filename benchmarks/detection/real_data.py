@@ -4,7 +4,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import typer
 
 from benchmarks.detection import recordings
 from benchmarks.detection.baselines import PyOcto
@@ -103,7 +102,3 @@ def main(data_directory: Path = Path("../shared/data"), pyocto: bool = True):
     compare_associators(
         "Ridgecrest", recordings.load_ridgecrest(data_directory / "ridgecrest-2019-picks"), pyocto
     )
-
-
-if __name__ == "__main__":
-    typer.run(main)

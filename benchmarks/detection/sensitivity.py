@@ -1,7 +1,6 @@
 """The detection curve: how often a quake alerts, by magnitude and by distance outside the network."""
 
 import numpy as np
-import typer
 from msgspec.structs import replace
 
 from benchmarks.detection.common import FIRST_SEED, build_city, map_seeds
@@ -43,7 +42,3 @@ def main(nodes: int = 1000, first_seed: int = FIRST_SEED, seeds: int = 20, worke
                 f"split {split_seeds}",
                 flush=True,
             )
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -5,7 +5,6 @@ from itertools import product
 from typing import NamedTuple
 
 import numpy as np
-import typer
 from msgspec.structs import replace
 
 from benchmarks.detection.common import FIRST_SEED, format_percentiles, map_seeds
@@ -128,7 +127,3 @@ def main(
     workers: int = 2,
 ):
     print_outcomes(map_seeds(run_seed, (nodes, layout, site_delay), first_seed, seeds, workers))
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -12,7 +12,6 @@ replaced, which is plain sampling.
 """
 
 import numpy as np
-import typer
 
 from benchmarks.detection.burst_samples import Network
 from benchmarks.detection.common import FIRST_SEED, build_city, map_seeds
@@ -86,7 +85,3 @@ def main(
     levels = [level for level in LEVELS if level >= first_level]
     results = map_seeds(run_city, (nodes, layout, population, steps, levels), first_seed, seeds, workers)
     print_rates(list(results.values()), levels)
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -1,6 +1,6 @@
 """Prints where the time from the first P wave to the alarm goes, in one run of `quakemesh simulate`.
 
-    python -m benchmarks.latency.phases HOST_DIRECTORY...
+    python -m benchmarks latency.phases HOST_DIRECTORY...
 
 Only receivers at intensity V or more count. Two figures in a cell are the median and the worst quake's.
 """
@@ -10,7 +10,6 @@ from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
-import typer
 
 from quakemesh.simulation.checker.ground_truth import GroundTruth
 from quakemesh.simulation.cluster import records
@@ -203,7 +202,3 @@ def main(host_directories: list[Path], first_quake: int = 0):
     print_phases(quakes)
     print_tail(quakes)
     print_time_split(run, quakes)
-
-
-if __name__ == "__main__":
-    typer.run(main)

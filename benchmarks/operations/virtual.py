@@ -82,7 +82,7 @@ def run_seed(names, seed):
     return {name: run_fault(name, seed) for name in names}
 
 
-def run_campaign(
+def main(
     first_seed: int,
     seed_count: int,
     names: Annotated[list[str] | None, typer.Option("--only", help=", ".join(FAULTS))] = None,
@@ -102,7 +102,3 @@ def run_campaign(
         for failures, group in sorted(failed_seeds.items()):
             print(f"    {failures}:", *group)
     raise typer.Exit(any(failures for outcome in outcomes.values() for _, failures in outcome.values()))
-
-
-if __name__ == "__main__":
-    typer.run(run_campaign)

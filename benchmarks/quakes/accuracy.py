@@ -158,7 +158,3 @@ def main(
         outcomes = map_seeds(run_seed, (family, split, nodes, updates), first_seed, seeds, workers)
         print_outcomes(family, list(outcomes.values()))
         print(f"  seeds with an extra ID: {[seed for seed, item in outcomes.items() if item.extra_id_count]}")
-
-
-if __name__ == "__main__":
-    typer.run(main)

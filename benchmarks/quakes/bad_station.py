@@ -73,7 +73,3 @@ def main(
             format_percentiles(column, (50, 90, 100)) for column in np.transpose(rows)
         )
         print(f"{name}, p50/p90/worst of {len(rows)}: magnitude {magnitudes}, {shifts_km} km, {sigmas} sigma")
-
-
-if __name__ == "__main__":
-    typer.run(main)

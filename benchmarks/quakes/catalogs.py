@@ -53,7 +53,3 @@ def main(split: str = "test", share: Annotated[float, typer.Option(help="Of the 
                 f"and {np.mean([item.is_depth_covered for item in errors]):.0%} of depths",
                 flush=True,
             )
-
-
-if __name__ == "__main__":
-    typer.run(main)

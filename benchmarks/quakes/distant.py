@@ -4,7 +4,6 @@ Such a file has no polarization and no amplitude updates, and the crust is layer
 """
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import FIRST_SEED, build_city, map_seeds
 from quakemesh.replay.engine import ReceivedPick, replay_picks
@@ -67,7 +66,3 @@ def main(
         f"{seeds} quakes: missed {[seed for seed, count in counts.items() if not count]}; "
         f"extra IDs {[seed for seed, count in counts.items() if count > 1]}"
     )
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -1,7 +1,6 @@
 """The magnitudes of well-known quakes, on their own stations and on a pilot of 30 homes within 2 km."""
 
 import numpy as np
-import typer
 
 from benchmarks.quakes.accuracy import score_case
 from benchmarks.quakes.cases import build_recorded_case
@@ -42,7 +41,3 @@ def main(seeds: int = 10):
         magnitude = load_events()[event_id].quake.magnitude
         medians = "/".join(f"{magnitude + np.median(column):.1f}" for column in np.transpose(errors))
         print(f"{name}, M{magnitude:.1f}: {len(errors)} of {seeds} alerted; median first/3 s/last {medians}")
-
-
-if __name__ == "__main__":
-    typer.run(main)

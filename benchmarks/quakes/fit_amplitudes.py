@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-import typer
 from scipy.optimize import minimize
 
 from benchmarks.alarms.cases import build_city_case, build_generated_case
@@ -170,7 +169,3 @@ def main(workers: int = 2):
     text = msgspec.json.format(msgspec.json.encode(fit_model(*collect_training_set(workers))))
     magnitude.MODEL_FILE.write_bytes(text + b"\n")
     print(text.decode())
-
-
-if __name__ == "__main__":
-    typer.run(main)

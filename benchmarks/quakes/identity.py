@@ -7,8 +7,6 @@ A quake is due if a quorum picked its P wave within 1 s.
 import math
 from collections import Counter, defaultdict
 
-import typer
-
 from benchmarks.detection.common import FIRST_SEED, map_seeds
 from benchmarks.quakes.cases import draw_network, find_qualifying_time, generate_quake_case
 from benchmarks.quakes.damage import DAMAGE_FAMILIES, DamagedCase, generate_damage_case
@@ -141,7 +139,3 @@ def main(
         ]
         cells = [sum(count for count, _ in outcomes.values()), *(counts[name] for name in ("due", *FAULTS))]
         print(f"| `{family}` |", *(f"{cell} |" for cell in cells), f"{failing_seeds[:8]} |", flush=True)
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -8,7 +8,6 @@ import math
 from collections import Counter
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import FIRST_SEED, map_seeds
 from benchmarks.quakes.identity import generate_case
@@ -73,7 +72,3 @@ def main(
             counts[is_one_quake, is_joined] for is_one_quake in (True, False) for is_joined in (True, False)
         )
         print(f"| `{family}` |", *(f"{cell} |" for cell in cells), flush=True)
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -8,7 +8,6 @@ from dataclasses import replace
 from itertools import product
 
 import numpy as np
-import typer
 
 from benchmarks.quakes.records import list_events
 from quakemesh.simulation.accelerograms.records import read_samples
@@ -71,7 +70,3 @@ def main(fit: bool = False):
         values = measure_split(split, draw_source)
         cells = (f"{value:.2g} |" for value in 10 ** np.median(values, axis=0))
         print(f"| {split} | {name} | {len(values)} |", *cells)
-
-
-if __name__ == "__main__":
-    typer.run(main)

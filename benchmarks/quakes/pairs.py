@@ -6,7 +6,6 @@ This tests association and identity alone. The `pair` family of `accuracy` inclu
 import math
 
 import numpy as np
-import typer
 from msgspec.structs import replace
 
 from benchmarks.detection.cases import find_qualifying_time
@@ -87,7 +86,3 @@ def main(
         f"extra IDs {[seed for seed, item in outcomes.items() if item[1]]}; "
         f"not both located {[seed for seed, item in outcomes.items() if not item[2]]}"
     )
-
-
-if __name__ == "__main__":
-    typer.run(main)

@@ -13,7 +13,6 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import build_city, list_picks
 from benchmarks.quakes.cases import FAMILIES, draw_network
@@ -225,7 +224,3 @@ def main(output_directory: Path, workers: int = 2):
     keys = [(family, node_counts, seed) for family, node_counts, seeds in TRAINING_CASES for seed in seeds]
     with ProcessPoolExecutor(workers) as executor:
         list(executor.map(partial(write_case, output_directory), *zip(*keys, strict=True)))
-
-
-if __name__ == "__main__":
-    typer.run(main)

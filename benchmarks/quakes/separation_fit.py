@@ -15,7 +15,6 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import optax
-import typer
 
 from benchmarks.quakes.separation_extract import Review
 from quakemesh.seismology.classification.model import Model
@@ -220,7 +219,3 @@ def main(input_directory: Path, validate: bool = False):
         print_errors(model, [wave for wave in waves if not wave.seed % 4])
     else:
         write_model(model, WEIGHTS_PATH)
-
-
-if __name__ == "__main__":
-    typer.run(main)

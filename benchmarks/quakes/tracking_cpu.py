@@ -5,7 +5,6 @@ from contextlib import ExitStack
 from unittest.mock import patch
 
 import numpy as np
-import typer
 
 from benchmarks.detection.common import list_districts
 from benchmarks.quakes.cases import generate_quake_case
@@ -49,7 +48,3 @@ def main(nodes: int = 3000, area_km2: float = CITY_AREA_KM2, seeds: int = 6):
     cases = (generate_quake_case("impulsive", "test", seed, city, 8.0) for seed, city in enumerate(cities))
     times_ms = [1000 * measure_tracking_s(case) for case in cases]
     print(f"{seeds} quakes: mean {np.mean(times_ms):.0f} ms, highest {max(times_ms):.0f} ms")
-
-
-if __name__ == "__main__":
-    typer.run(main)

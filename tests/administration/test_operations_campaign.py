@@ -18,7 +18,8 @@ def test_enrollment_and_crashes_during_quakes_keep_every_promise(tmp_path):
     command = [
         sys.executable,
         "-m",
-        "benchmarks.operations",
+        "benchmarks",
+        "operations",
         "--only=smoke",
         "--output",
         tmp_path,

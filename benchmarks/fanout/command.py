@@ -1,4 +1,7 @@
-"""`local` and `sequence` run on one machine. `origin`, `gateway` and `subscribers` run across several."""
+"""Times one alert to many real connections.
+
+`local` and `sequence` run on one machine. `origin`, `gateway` and `subscribers` run across several.
+"""
 
 import asyncio
 import math
@@ -151,7 +154,3 @@ def _run_with_timeout(job: Awaitable[None], timeout_s: float) -> None:
         uvloop.run(asyncio.wait_for(job, timeout_s))
     except TimeoutError:
         raise SystemExit(f"the run did not finish within --timeout-s {timeout_s:g}") from None
-
-
-if __name__ == "__main__":
-    app()

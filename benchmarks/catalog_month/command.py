@@ -17,7 +17,6 @@ from enum import StrEnum
 from pathlib import Path
 
 import psutil
-import typer
 import uvloop
 from msgspec.structs import replace
 
@@ -86,6 +85,3 @@ def main(
             measure_backup(network)
         if Step.archive in steps:
             measure_command(network.config, "archive", directory / "archive", "--keep-days", "29")
-
-
-typer.run(main)

@@ -179,7 +179,3 @@ def measure_noise(seed_count: Annotated[int, typer.Option("--seeds")] = 300, wor
     print(f"| Noise | {' | '.join(NOISE_OUTCOMES)} |\n|---|{'--:|' * len(NOISE_OUTCOMES)}")
     for family in sorted({family for family, _ in counts}):
         print(f"| {family} | {' | '.join(str(counts[family, outcome]) for outcome in NOISE_OUTCOMES)} |")
-
-
-if __name__ == "__main__":
-    app()

@@ -54,7 +54,7 @@ def format_result(name, report):
     return "\n".join(lines)
 
 
-def run_campaign(
+def main(
     output_directory: Annotated[Path, typer.Option("--output", resolve_path=True)] = Path("runs/operations"),
     seed: Annotated[int, typer.Option(help="Of each named case, and of the first mixed trial.")] = 1,
     mixed_count: Annotated[
@@ -105,7 +105,3 @@ def run_campaign(
     raise typer.Exit(
         0 if all(report["passed"] for reports in case_reports.values() for report in reports) else 1
     )
-
-
-if __name__ == "__main__":
-    typer.run(run_campaign)

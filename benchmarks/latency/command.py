@@ -62,7 +62,3 @@ def main(
     for name, values in figures.items():
         count, *percentiles = summarize_values(filter(math.isfinite, values)).values()
         print(f"| {name} | {count} |", *(f"{value:.3f} |" for value in percentiles))
-
-
-if __name__ == "__main__":
-    typer.run(main)

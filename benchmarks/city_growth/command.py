@@ -165,7 +165,3 @@ def main(
         for total, part in zip(totals, results.get(), strict=True):
             total.update(part)
     print_results(city, *totals)
-
-
-if __name__ == "__main__":
-    typer.run(main)

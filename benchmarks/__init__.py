@@ -1,0 +1,1 @@
+"""The measurements, fits and fault campaigns. `python -m benchmarks` lists them."""
