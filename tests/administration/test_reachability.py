@@ -111,7 +111,9 @@ async def test_report_of_a_member_with_two_addresses(
         registry.save_entry(
             replace(entry, address=NEW_ADDRESS, is_reachable=True, ipv6_address=("2001:2::2", 1))
         )
-        report = AddressReport(public_key, address, is_reachable, is_secondary)
+        report = AddressReport(
+            public_key, address, is_reachable, is_secondary, registry.get_published_version()
+        )
         if expected is None:
             with pytest.raises(VerificationError, match="needs an IPv4 address"):
                 apply_address_report(registry, report, address[0])
@@ -119,6 +121,22 @@ async def test_report_of_a_member_with_two_addresses(
             apply_address_report(registry, report, address[0])
             entry = registry.find_by_id("home-0")
             assert (entry.address, entry.is_reachable, entry.ipv6_address) == expected
+
+
+async def test_withdrawal_of_an_ipv6_address_cannot_be_replayed(organizer, registrar_url):
+    key = await enroll_member(organizer, "home-0", find_free_port())
+    with organizer.network.open_registry("test") as registry:
+        entry = replace(registry.find_by_id("home-0"), is_reachable=True, ipv6_address=IPV6_ADDRESS)
+        registry.save_entry(entry)
+        version = registry.get_published_version()
+        withdrawal = decode_address_report(encode_address_report(key, IPV6_ADDRESS, False, True, version))
+        apply_address_report(registry, withdrawal, None)
+        assert registry.find_by_id("home-0").ipv6_address is None
+        registry.record_publication(version + 1, bytes(32))
+        registry.save_entry(entry)
+        with pytest.raises(VerificationError, match=f"roster_version {version}, "):
+            apply_address_report(registry, withdrawal, "127.0.0.9")
+        assert registry.find_by_id("home-0").ipv6_address == IPV6_ADDRESS
 
 
 @pytest.mark.parametrize(("outage_s", "report_count"), [(60, 0), (700, 1)])

@@ -48,6 +48,9 @@ def apply_address_report(registry: Registry, report: AddressReport, public_host:
     is_withdrawal = report.is_secondary and not report.is_reachable
     if report.address[0] != public_host and not is_withdrawal:
         raise VerificationError(f"the report names host {report.address[0]} but came from {public_host}")
+    # Any host may send a withdrawal. The address returns only after a roster without it, which ends replays.
+    if is_withdrawal and report.roster_version != (version := registry.get_published_version()):
+        raise VerificationError(f"the withdrawal has roster_version {report.roster_version}, not {version}")
     if is_ipv6(report.address) != report.is_secondary and (report.is_secondary or report.is_reachable):
         raise VerificationError(
             "a reachable member needs an IPv4 address, and its secondary one must be IPv6"

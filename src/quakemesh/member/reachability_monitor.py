@@ -119,7 +119,8 @@ class ReachabilityMonitor:
         is_reachable: bool,
         is_secondary: bool = False,
     ) -> None:
-        report = encode_address_report(self._node.key, address, is_reachable, is_secondary)
+        node = self._node
+        report = encode_address_report(node.key, address, is_reachable, is_secondary, node.roster.version)
         send_request(registrar_url.rstrip("/") + ADDRESS_REPORT_PATH, report, source_host=source_host)
         _logger.info(
             "reported %s as %s", format_address(address), "reachable" if is_reachable else "unreachable"

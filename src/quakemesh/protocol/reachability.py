@@ -36,18 +36,26 @@ class PortProbeResponse(msgspec.Struct, frozen=True):
 
 
 class AddressReport(msgspec.Struct, frozen=True, array_like=True):
-    """If `is_secondary`, `address` is the IPv6 address of a member that is reachable by IPv4."""
+    """If `is_secondary`, `address` is the IPv6 address of a member that is reachable by IPv4.
+
+    `roster_version` is the version whose record the report corrects.
+    """
 
     public_key: PublicKey
     address: IpAddress
     is_reachable: bool
     is_secondary: bool = False
+    roster_version: int = 0
 
 
 def encode_address_report(
-    key: SigningKey, address: IpAddress, is_reachable: bool, is_secondary: bool = False
+    key: SigningKey,
+    address: IpAddress,
+    is_reachable: bool,
+    is_secondary: bool = False,
+    roster_version: int = 0,
 ) -> bytes:
-    report = AddressReport(bytes(key.verify_key), address, is_reachable, is_secondary)
+    report = AddressReport(bytes(key.verify_key), address, is_reachable, is_secondary, roster_version)
     return msgspec.msgpack.encode((report, sign_value(key, _SIGNATURE_DOMAIN, report)))
 
 
