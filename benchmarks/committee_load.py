@@ -116,11 +116,14 @@ class ScriptedCity:
             sample = [Observation(node, times[node], 0.05, 0.9, 1.0) for node in ranking[:SAMPLE_COUNT]]
             records = b"".join(map(pack_observation, sample))
             for sender, cell in zip(ranking[:proposer_count], itertools.cycle(cells)):
-                witnesses = topology.rank_aggregators(cell)[:4]
-                if len(set(stations.site_index[list(witnesses)])) < len(witnesses) or len(witnesses) < 4:
+                picking_nodes = topology.rank_aggregators(cell)[:4]
+                if (
+                    len(set(stations.site_index[list(picking_nodes)])) < len(picking_nodes)
+                    or len(picking_nodes) < 4
+                ):
                     continue
                 onset_time = min(observation.arrival_time for observation in sample)
-                evidence = sign_evidence(witnesses, onset_time, self.plan.derive_key)
+                evidence = sign_evidence(picking_nodes, onset_time, self.plan.derive_key)
                 start_s = onset_time - START_TIME + DETECTION_S + self._rng.uniform(0, 0.05)
                 for step in range(PROPOSAL_COUNT):
                     solution = build_solution(origin_time, magnitude=self._rng.normal(5, 0.05), **position)

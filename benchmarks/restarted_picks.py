@@ -47,7 +47,7 @@ def run_seed(seed: int) -> OutcomeCounts:
         cluster.schedule_fault(Fault(kill, [killed]))
         for node, node_outputs in enumerate(outputs):
             cluster.schedule_picker_outputs(node, node_outputs)
-        for node in killed:  # A real node is no witness until its picker has warmed up.
+        for node in killed:  # A real node is no observer until its picker has warmed up.
             for time_s, is_sensing in ((start_s, False), (start_s + WARM_UP_S, True)):
                 node_input = partial(set_sensing, is_sensing)
                 cluster.network.schedule_call(time_s, partial(cluster.hosts[node].apply_input, node_input))

@@ -67,7 +67,7 @@ async def restart_before_switch(pilot):
         await pilot.wait_for_quakes(8)
 
 
-async def move_witness(pilot):
+async def move_nearest_node(pilot):
     """The moved node is nearest to the epicenters, and only the catalog knows of the move."""
     [node] = choose_nodes(pilot, 1)
     pilot.world.epicenter_position = pilot.record.placements[node.name][-1].position
@@ -228,7 +228,7 @@ CASES = {
     "orders-without-committee": order_without_committee,
     "enroll-before-switch": enroll_before_switch,
     "restart-before-switch": restart_before_switch,
-    "move-witness": move_witness,
+    "move-nearest-node": move_nearest_node,
     "shadow-mode": go_live,
     "smoke": run_smoke_test,
 }

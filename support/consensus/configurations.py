@@ -1,6 +1,6 @@
 """Small configurations whose interleavings are explored. Each function returns an `Explorer`."""
 
-from quakemesh.mesh.consensus.core.quorum import may_replace_member
+from quakemesh.mesh.consensus.core.majorities import may_replace_member
 from quakemesh.mesh.consensus.core.replica import Replica
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.messages import Reconfiguration

@@ -3,8 +3,8 @@
 from collections import defaultdict
 
 from quakemesh.mesh.consensus.core.acceptor import Acceptor
+from quakemesh.mesh.consensus.core.majorities import is_decided
 from quakemesh.mesh.consensus.core.outputs import CastVote
-from quakemesh.mesh.consensus.core.quorum import is_decided
 from quakemesh.mesh.consensus.core.replica import Replica
 from quakemesh.mesh.consensus.event_planner import EventPlanner
 from quakemesh.protocol.messages import Accept, AcceptReconfiguration, Promise, Reject

@@ -5,7 +5,7 @@ import textwrap
 
 import pytest
 
-from quakemesh.mesh.consensus.core import quorum, records
+from quakemesh.mesh.consensus.core import majorities, records
 from quakemesh.mesh.consensus.core.acceptor import Acceptor
 from quakemesh.mesh.consensus.core.leader import Leader
 from quakemesh.mesh.consensus.core.replica import Replica
@@ -42,7 +42,7 @@ MUTATIONS = {
     "a leader reads a majority":
         ("rival leaders", Leader.has_voter_majority, "self.epoch.majority", "1"),
     "a decision needs a majority":
-        ("rival leaders", quorum.is_decided, "epoch.majority", "1"),
+        ("rival leaders", majorities.is_decided, "epoch.majority", "1"),
     "the highest ballot's record counts":
         ("split vote", records._get_priority, "record.ballot", "-record.ballot.counter"),
     "a conflicting ID is not regular":
@@ -66,9 +66,9 @@ MUTATIONS = {
     "waiting does not end a recovery":
         ("long outage", Replica.end_recovery, "has_caught_up(confirmations)", "True"),
     "a recovery needs more than a majority of the witnesses":
-        ("long outage", quorum.has_caught_up, "3 * sum", "4 * sum"),
+        ("long outage", majorities.has_caught_up, "3 * sum", "4 * sum"),
     "half of the witnesses learn of a successor":
-        ("long outage", quorum.may_replace_member, "2 * sum", "4 * sum"),
+        ("long outage", majorities.may_replace_member, "2 * sum", "4 * sum"),
     "a vote for a successor is stored":
         ("rival successors", Acceptor._cast_vote, "request.reconfiguration", "None"),
     "a leader finishes a reconfiguration":
@@ -84,7 +84,7 @@ MUTATIONS = {
     "a member leaves the previous epoch":
         ("quake and successor", Acceptor.handle_request, "request.epoch != self.epoch", "False"),
     "an emergency epoch votes unanimously":
-        ("emergency epochs", quorum.is_decided, "len(epoch.members)", "epoch.majority"),
+        ("emergency epochs", majorities.is_decided, "len(epoch.members)", "epoch.majority"),
     "an advisory record never outranks a binding one":
         ("emergency and regular", records.build_records, "not is_binding(request)", "False"),
 }

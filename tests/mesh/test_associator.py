@@ -150,7 +150,7 @@ def test_outside_cells_of_an_earlier_fragment_do_not_exclude_those_of_a_later_on
         assert view._views.keys() & outside_cells == {cell}
 
 
-def test_one_restarted_aggregator_does_not_turn_sensorless_nodes_into_silent_witnesses(build_pilot):
+def test_one_restarted_aggregator_does_not_turn_sensorless_nodes_into_silent_observers(build_pilot):
     view = get_district_view(build_pilot())
     cell_view = view._get_view(0)
     replicas = cell_view.route.default_replicas

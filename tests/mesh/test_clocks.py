@@ -257,12 +257,12 @@ def test_alert_that_waited_during_a_pause_is_not_dated_by_an_unchecked_clock(
 @pytest.mark.parametrize("offset_s", [0, 3600])
 def test_nodes_whose_aggregators_share_their_clock_error_report_a_quake(offset_s):
     cluster = ScriptedCluster(node_count=24)
-    witnesses = cluster.select_neighbors(6)
+    picking_nodes = cluster.select_neighbors(6)
     cluster.add_fault(
-        ClockFault(at_s=0, offset_s=offset_s), {*witnesses, *cluster.list_holders("aggregator")}
+        ClockFault(at_s=0, offset_s=offset_s), {*picking_nodes, *cluster.list_holders("aggregator")}
     )
-    cluster.disable_sensors(set(cluster.nodes) - set(witnesses))
-    cluster.start_sensors(witnesses)
+    cluster.disable_sensors(set(cluster.nodes) - set(picking_nodes))
+    cluster.start_sensors(picking_nodes)
     cluster.run_until(FIRST_P_S + 4)
     assert cluster.get_warning_counts() == {1}
 

@@ -25,7 +25,7 @@ from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.scenario import Scenario
 
 NODE_COUNT = 3000
-PEER, WITNESS = 1, 2
+PEER, OTHER_PEER = 1, 2
 
 
 @cache
@@ -103,8 +103,8 @@ def test_only_an_acknowledgement_clears_a_suspicion():
 
 
 def test_unanswered_announcement_does_not_prolong_the_suspicion_of_a_returning_peer():
-    node = Node({WITNESS: 0.03})
-    node.probe_peers([PEER, WITNESS], wait_s=1)
+    node = Node({OTHER_PEER: 0.03})
+    node.probe_peers([PEER, OTHER_PEER], wait_s=1)
     node.channel.send_reliably(PEER, "key", Announcement(Role.MEMBER, None))
     node.run_for(0.1)
     node.round_trips_s[PEER] = 0.03
@@ -123,9 +123,9 @@ def test_acknowledgement_that_was_delayed_beyond_the_timeout_does_not_clear_a_su
 
 
 @pytest.mark.parametrize("is_link_up", [True, False])
-def test_many_silent_peers_are_suspected_only_if_a_witness_answers(is_link_up):
-    node, silent_peers = Node({WITNESS: 0.03}), set(range(10, 30))
-    node.probe_peers([WITNESS], wait_s=5)
+def test_many_silent_peers_are_suspected_only_if_another_peer_answers(is_link_up):
+    node, silent_peers = Node({OTHER_PEER: 0.03}), set(range(10, 30))
+    node.probe_peers([OTHER_PEER], wait_s=5)
     if not is_link_up:
         node.round_trips_s.clear()
     node.probe_peers(silent_peers, wait_s=0.25)
@@ -192,11 +192,11 @@ def test_prompt_answers_end_the_effect_of_one_short_pause():
 
 
 def test_node_with_unread_datagrams_counts_no_miss_until_it_has_read_a_later_answer():
-    node = Node({WITNESS: 0.03})
+    node = Node({OTHER_PEER: 0.03})
     node.detector.health.has_unread_datagrams = True
     node.probe_peers([PEER], wait_s=2)
     assert (node.detector.get_status(PEER), node.sent_counts[PEER]) == (PeerStatus.ALIVE, 1)
-    node.probe_peers([WITNESS], wait_s=2)
+    node.probe_peers([OTHER_PEER], wait_s=2)
     assert (node.detector.get_status(PEER), node.sent_counts[PEER]) == (PeerStatus.SILENT, 2)
 
 

@@ -1,4 +1,4 @@
-"""A sensor that picks seconds late is no witness against a quake, but it still counts as working."""
+"""A sensor that picks seconds late is no observer against a quake, but it still counts as working."""
 
 from unittest.mock import patch
 
@@ -119,7 +119,7 @@ def build_chattering_cluster(are_all_late=False):
     return cluster
 
 
-def test_late_sensors_are_no_witnesses_after_their_own_picks():
+def test_late_sensors_are_no_observers_after_their_own_picks():
     cluster = build_chattering_cluster()
     cluster.run_until(28)
     assert not cluster.get_event_ids()
@@ -128,7 +128,7 @@ def test_late_sensors_are_no_witnesses_after_their_own_picks():
 
 
 @pytest.mark.xfail(reason="only their silence could refute a coda", strict=True, raises=AssertionError)
-def test_late_sensors_are_no_witnesses_against_late_picks():
+def test_late_sensors_are_no_observers_against_late_picks():
     cluster = build_chattering_cluster(are_all_late=True)
     cluster.run_until(30.5)
     assert cluster.get_event_ids()

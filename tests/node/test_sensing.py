@@ -56,7 +56,7 @@ def run_sensing(monkeypatch):
     return run_until
 
 
-def is_witness(node):
+def is_observer(node):
     return node.set_sensing.call_args.args[0]
 
 
@@ -82,9 +82,9 @@ def test_silence_is_evidence_only_if_a_pick_would_arrive_in_time(
 
 
 @pytest.mark.parametrize("config", [STDIN, SEEDLINK])
-def test_dead_feed_is_no_witness_after_4_s_and_stalled_after_12_s(run_sensing, config):
+def test_dead_feed_is_no_observer_after_4_s_and_stalled_after_12_s(run_sensing, config):
     blocks = Signal(45).build_blocks(100)
-    assert not is_witness(run_sensing(49, config, blocks)[1])
+    assert not is_observer(run_sensing(49, config, blocks)[1])
     assert run_sensing(57, config, blocks)[0].monitor.state == "stalled"
 
 
@@ -97,20 +97,20 @@ def test_late_feed_counts_as_working_through_a_stall_of_6_s(run_sensing):
 def test_backlog_in_the_pipe_at_boot_does_not_make_a_prompt_sensor_late(run_sensing):
     signal = Signal(30)
     blocks = signal.build_blocks(1000, start_time=-10.0)[:1] + signal.build_blocks(start_time=-10.0)[40:]
-    assert is_witness(run_sensing(2.5, STDIN, blocks)[1])
+    assert is_observer(run_sensing(2.5, STDIN, blocks)[1])
 
 
-def test_sensor_that_cannot_pick_is_a_fault_and_no_witness(run_sensing):
+def test_sensor_that_cannot_pick_is_a_fault_and_no_observer(run_sensing):
     signal = Signal(30)
     signal.samples[0] = np.nan
     sensing, node = run_sensing(10, STDIN, signal.build_blocks())
-    assert [fault.name for fault in sensing.list_faults()] == ["gaps"] and not is_witness(node)
+    assert [fault.name for fault in sensing.list_faults()] == ["gaps"] and not is_observer(node)
 
 
 def test_frequent_gaps_fail_the_running_check_and_the_calibration(run_sensing):
     blocks = Signal(60).build_blocks(100)[::3]
     sensing, node = run_sensing(58.5, STDIN, blocks)
-    assert [fault.name for fault in sensing.list_faults()] == ["gaps"] and not is_witness(node)
+    assert [fault.name for fault in sensing.list_faults()] == ["gaps"] and not is_observer(node)
     findings = check_recording([ReceivedBlock(block, block.start_time) for block in blocks])
     assert "gaps" in [finding.name for finding in findings if finding.remedy]
 
@@ -138,8 +138,8 @@ def test_picks_of_a_file_have_the_same_sequences_at_each_boot(run_sensing, tmp_p
     assert first == second and len(first) == 2
 
 
-def test_late_node_is_no_witness_20_s_after_its_own_pick(run_sensing):
-    assert not is_witness(run_sensing(30, SEEDLINK, Signal(40).add_wave(7, 1.0).build_blocks(100), 3.0)[1])
+def test_late_node_is_no_observer_20_s_after_its_own_pick(run_sensing):
+    assert not is_observer(run_sensing(30, SEEDLINK, Signal(40).add_wave(7, 1.0).build_blocks(100), 3.0)[1])
 
 
 @pytest.mark.parametrize("block_length", [1, 2, 10, 25, 100])

@@ -119,7 +119,7 @@ async def test_faulty_sensor_is_reported_and_its_silence_is_no_evidence(configs,
     signal.samples *= gain
     with mock.patch.object(MeshNode, "set_sensing", return_value=Effects()) as set_sensing:
         async with run_nodes(configs[:1], signal.build_blocks(start_time=lead_s)):
-            # The sixth report follows the picker's warm-up, during which no node is a witness.
+            # The sixth report follows the picker's warm-up, during which no node is an observer.
             await wait_until(lambda: set_sensing.call_count >= 6)
             assert not any(call.args[0] for call in set_sensing.call_args_list)
             exit_code, output = await asyncio.to_thread(run_status_command, configs[0])
@@ -127,7 +127,7 @@ async def test_faulty_sensor_is_reported_and_its_silence_is_no_evidence(configs,
     assert f"sensor   PROBLEM  {expected_text}" in output
 
 
-async def test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready(configs):
+async def test_node_is_no_observer_from_its_first_heartbeat_until_its_picker_is_ready(configs):
     reports, run_timers = [], MeshNode.run_timers
 
     def record_state(node, now, *arguments):

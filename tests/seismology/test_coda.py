@@ -18,7 +18,7 @@ def test_noise_in_a_coda_is_no_second_quake(case_set, seed):
     assert [item for item in outcomes if item.latency_s is not None] == []
 
 
-def test_sites_that_a_coda_masks_are_no_witnesses_against_the_next_quake():
+def test_sites_that_a_coda_masks_are_no_observers_against_the_next_quake():
     assert "missed" not in {name for _, name in identity.run_seed("swarm", (10, 150), 17)[1]}
 
 

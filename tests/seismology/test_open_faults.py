@@ -116,6 +116,6 @@ def test_second_quake_in_a_coda_gets_its_own_id_in_time(family, node_counts, see
     assert identity.run_seed(family, node_counts, seed)[1] == [(0, "due"), (1, "due")]
 
 
-def test_burst_in_a_coda_that_masks_its_witnesses_is_no_second_quake():
+def test_burst_in_a_coda_that_masks_its_observers_is_no_second_quake():
     outcomes = run_seed(DEFAULT_SETTINGS, "overlaps", 1010163)
     assert all(item.latency_s is None for item in outcomes if item.is_noise)

@@ -28,7 +28,7 @@ from quakemesh.catalog.node_store import (
     list_revised_times,
     record_outage_end,
     select_node_statuses,
-    select_witnessed_times,
+    select_sensing_times,
     upsert_node_statuses,
 )
 from quakemesh.catalog.pick_copies import select_new_copies
@@ -135,7 +135,7 @@ class _Transaction:
         insert_sensing_gaps(self._connection, self._sensing_gaps)
         insert_received_warnings(self._connection, self._warnings)
         insert_siren_receipts(self._connection, self._siren_receipts)
-        self._revised_times += select_witnessed_times(
+        self._revised_times += select_sensing_times(
             self._connection, previous_statuses, self._sensing_gaps, self._now
         )
         queue_windows(self._connection, self._revised_times, self._now)

@@ -56,7 +56,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
         return self.contact_time_ms / 1000 + HEALTH_INTERVAL_S
 
     @property
-    def witness_end_time_ms(self) -> int:
+    def sensing_end_time_ms(self) -> int:
         """The node's silence is no evidence after this time, unless a later report shows otherwise."""
         return (
             round(self.due_time * 1000) if self.is_sensing and not self.fault_time_ms else self.fault_time_ms
@@ -177,14 +177,14 @@ def are_reports_awaited(connection: sa.Connection, now: float) -> bool:
     return bool(connection.scalar(sa.select(sa.exists().where(is_awaited))))
 
 
-def select_witnessed_times(
+def select_sensing_times(
     connection: sa.Connection, statuses: Collection[NodeStatus], gaps: Sequence[SensingGap], now: float
 ) -> list[float]:
     """Return the origin times of the backlog events at which a node of `statuses` has ceased to be unknown.
 
     `statuses` are from before the reports at `now`, which have shown only `gaps`.
     """
-    due_times = {item.node_index: item.witness_end_time_ms / 1000 for item in statuses if item.is_sensing}
+    due_times = {item.node_index: item.sensing_end_time_ms / 1000 for item in statuses if item.is_sensing}
     if (start_time := min(due_times.values(), default=now)) >= now:
         return []
     statement = sa.select(events.c.origin_time).where(
@@ -276,7 +276,7 @@ def select_sensing_gaps(
     ]
     open_gaps = {
         item.node_index: SensingGap(
-            item.node_index, item.witness_end_time_ms, _TIME_MS_MAX, not item.is_sensing
+            item.node_index, item.sensing_end_time_ms, _TIME_MS_MAX, not item.is_sensing
         )
         for item in select_node_statuses(connection)
     }

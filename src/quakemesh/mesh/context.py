@@ -7,8 +7,8 @@ from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.effects import EffectQueue
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.roles.routing import Routes
@@ -22,7 +22,7 @@ class NodeContext:
     channel: Channel
     detector: FailureDetector
     probes: ProbeScheduler
-    quorum: QuorumMonitor
+    majority_monitor: MajorityMonitor
     phase: PhaseTracker
     events: EventTable
     effects: EffectQueue
@@ -39,7 +39,7 @@ class NodePart:
         self._detector = context.detector
         self._health = context.detector.health
         self._probes = context.probes
-        self._quorum = context.quorum
+        self._majority_monitor = context.majority_monitor
         self._phase = context.phase
         self._events = context.events
         self._effects = context.effects

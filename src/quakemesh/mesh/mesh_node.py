@@ -21,8 +21,8 @@ from quakemesh.mesh.effects import EffectQueue, Effects
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.local_health import LAG_S_MIN
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, LocalMember
 from quakemesh.mesh.membership.protocol_monitor import ProtocolMonitor
 from quakemesh.mesh.membership.roster_exchange import RosterExchange
@@ -32,7 +32,7 @@ from quakemesh.mesh.roles.reporter import Reporter
 from quakemesh.mesh.roles.role_table import RoleTable
 from quakemesh.mesh.roles.route import Route
 from quakemesh.mesh.roles.routing import Routes
-from quakemesh.mesh.roles.silent_test import SilentTestOrigin, SilentTestRelay
+from quakemesh.mesh.roles.silent_test import SilentTestForwarder, SilentTestOrigin
 from quakemesh.mesh.roles.widening_monitor import WideningMonitor
 from quakemesh.mesh.saved_pick import SavedPick
 from quakemesh.mesh.timers import Scheduler, Timer
@@ -83,12 +83,24 @@ class MeshNode:
         self._detector = detector = FailureDetector(node_index, clock)
         self._channel = channel = Channel(member, links, scheduler, detector)
         probes = ProbeScheduler(member, scheduler, channel, detector, phase, rng)
-        self._quorum = quorum = QuorumMonitor(member, detector, probes)
+        self._majority_monitor = majority_monitor = MajorityMonitor(member, detector, probes)
 
-        create_route = partial(Route, member, scheduler, channel, detector, probes, quorum, phase, events)
+        create_route = partial(
+            Route, member, scheduler, channel, detector, probes, majority_monitor, phase, events
+        )
         self._routes = routes = Routes(member, create_route)
         context = NodeContext(
-            member, scheduler, channel, detector, probes, quorum, phase, events, effects, rng, routes
+            member,
+            scheduler,
+            channel,
+            detector,
+            probes,
+            majority_monitor,
+            phase,
+            events,
+            effects,
+            rng,
+            routes,
         )
         self._roles = RoleTable(context)
         self._reporter = Reporter(member, clock, detector.health, phase, events, routes)
@@ -103,7 +115,7 @@ class MeshNode:
         )
         self._reporter.on_urgent_level = self._widening.record_level
         self.silent_test = SilentTestOrigin(member, channel, rng)
-        self._test_relay = SilentTestRelay(member, clock, channel, routes, self._roles.can_vote)
+        self._test_forwarder = SilentTestForwarder(member, clock, channel, routes, self._roles.can_vote)
         self._roster_exchange = RosterExchange(
             links.table,
             key,
@@ -204,7 +216,7 @@ class MeshNode:
         """Return whether most regular committee members are unsuspected, or None if none is addressed."""
         if not self._member.has_upper_role:
             return None
-        return not self._quorum.is_majority_missing()
+        return not self._majority_monitor.is_majority_missing()
 
     def get_next_deadline(self) -> float:
         """Return the monotonic time at which `run_timers` is due."""
@@ -307,7 +319,7 @@ class MeshNode:
         verify_certificate(self.chain, certificate)
         self._channel.send(self.node_index, messages.Announcement(Role.MEMBER, certificate))
         self._drain_loopback()  # The announcement gets its age from the table.
-        # Whichever candidates answer relay it, as they would their own certificate.
+        # Whichever candidates answer distribute it, as they would their own certificate.
         announcement = messages.Announcement(Role.COMMITTEE, certificate)
         self._routes.get_committee_route().publish(certificate.alert.event_id, announcement)
         return self._finish_input()
@@ -406,7 +418,7 @@ class MeshNode:
                         self._gossip.compare_digest(sender, message)
                     self._roles.handle_message(sender, message)
                 case messages.SilentTest():
-                    self._test_relay.handle_test(message)
+                    self._test_forwarder.handle_test(message)
                 case messages.SilentTestReply():
                     self.silent_test.handle_reply(sender, message)
                 case messages.Ping() | messages.Ack():

@@ -22,7 +22,7 @@ from quakemesh.seismology.picking.picker import Picker
 from quakemesh.seismology.types import PICK_AGE_S_MAX, AmplitudeUpdate, SampleBlock, Trigger
 
 _CLONE_TIMEOUT_S = 3 * HEALTH_INTERVAL_S
-_WITNESS_CHECK_INTERVAL_S = 1.0
+_OBSERVER_CHECK_INTERVAL_S = 1.0
 # After a wake-up, the processor's caches are cold, and the first block costs ten times as much as the next.
 _DEFERRED_S_MAX, _DEFERRED_COUNT_MAX = 0.25, 64
 _SYNCHRONIZATION_POLL_INTERVAL_S = 0.5
@@ -47,7 +47,7 @@ class Sensing:
         self.is_late = False
         self._logged_summary = {"state": self.monitor.state, "faults": ""}
         self._foreign_upload_time = self._pick_time = -math.inf
-        self._is_witness = False
+        self._is_observer = False
         self._picker = Picker()
         self._deferred_blocks: list[tuple[SampleBlock, Instant, bool]] = []
         """Each with its time of receipt, and whether the picker was armed."""
@@ -100,7 +100,7 @@ class Sensing:
         A fresh pick counts all the same, so that a check that fails at every node cannot cost an alert.
         """
         interval_s = self.monitor.interval_s
-        check_count = 1 if self._config is None else math.ceil(interval_s / _WITNESS_CHECK_INTERVAL_S)
+        check_count = 1 if self._config is None else math.ceil(interval_s / _OBSERVER_CHECK_INTERVAL_S)
         for check_number in itertools.count(1):
             await asyncio.sleep(interval_s / check_count)
             self._handle_deferred_blocks()
@@ -185,7 +185,7 @@ class Sensing:
         return now, self._endpoint.node.compute_clock_offset_s(now) or 0.0
 
     def _set_sensing(self, is_sensing: bool, is_late: bool = False) -> None:
-        endpoint, self._is_witness = self._endpoint, is_sensing
+        endpoint, self._is_observer = self._endpoint, is_sensing
         endpoint.execute_effects(
             endpoint.node.set_sensing(is_sensing, endpoint.read_clock(), is_late and not is_sensing)
         )
@@ -211,5 +211,5 @@ class Sensing:
         saved = SavedPick(pick, trigger, now)
         self._recorder.save_fresh_pick(saved, self._environment.is_clock_synchronized())
         self._pick_time = now.monotonic
-        self._set_sensing(self._is_witness, is_late=True)
+        self._set_sensing(self._is_observer, is_late=True)
         return saved

@@ -245,7 +245,7 @@ class Endorsement(_Record, frozen=True, tag=14):
 
 
 class Announcement(_Record, frozen=True, tag=15):
-    """A certificate, which the receiver relays to the tier below `role`.
+    """A certificate, which the receiver distributes to the tier below `role`.
 
     `age_ms` is the time from its earliest pick to this transmission, or None if the sender does not know it.
     `is_archived` marks an answer to an `ArchiveQuery`, which the receiver does not spread if it is untrusted.

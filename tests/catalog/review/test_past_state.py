@@ -309,7 +309,7 @@ def district(tmp_path, database_url, monkeypatch):
 
 
 @pytest.mark.parametrize("was_catalog_reachable", [True, False])
-def test_node_that_does_not_return_is_no_witness_after_its_last_report(district, was_catalog_reachable):
+def test_node_that_does_not_return_is_no_observer_after_its_last_report(district, was_catalog_reachable):
     report_nodes, review_statuses = district
     report_nodes(range(300), -20)
     report_nodes(range(0, 300, 20), 20)
@@ -348,7 +348,7 @@ def test_overdue_node_that_was_running_counts_again_when_it_returns(district):
     assert set(review_statuses(810)) <= {"cancelled"}
 
 
-def test_noise_is_not_listed_while_its_silent_witnesses_are_offline(district):
+def test_noise_is_not_listed_while_its_silent_observers_are_offline(district):
     report_nodes, review_statuses = district
     report_nodes(range(300), -600)
     network = report_nodes(range(0, 300, 20), 20)

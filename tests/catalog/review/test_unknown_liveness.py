@@ -1,4 +1,4 @@
-"""A node that is not known to have been off may have been a silent witness."""
+"""A node that is not known to have been off may have been a silent observer."""
 
 from unittest.mock import Mock
 

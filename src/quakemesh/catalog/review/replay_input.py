@@ -63,9 +63,9 @@ class ReplayInput:
         return not all(gap.is_certain for gap in self.gaps)
 
     def include_unknown_nodes(self) -> "ReplayInput":
-        """Return the input in which every node is a witness unless it is known not to have been sensing."""
+        """Return the input in which every node is an observer unless it is known not to have been sensing."""
         gaps = [gap for gap in self.gaps if gap.is_certain]
-        node_indexes, liveness = _select_witnesses(self.member_indexes, gaps, self.picks, *self.interval)
+        node_indexes, liveness = _select_observers(self.member_indexes, gaps, self.picks, *self.interval)
         return dataclasses.replace(self, node_indexes=node_indexes, liveness=liveness)
 
 
@@ -111,7 +111,7 @@ def select_replay_input(
     gaps = select_sensing_gaps(
         connection, nodes - select_awaited_nodes(connection, roster), start_time, end_time
     )
-    node_indexes, liveness = _select_witnesses(nodes, gaps, picks, start_time, end_time)
+    node_indexes, liveness = _select_observers(nodes, gaps, picks, start_time, end_time)
     untrusted_picks = select_picks(connection, dataclasses.replace(query, after_revocation=True))
     certified_events = [event for event in events if event.source != "backlog"]
     p_pick_ids = {
@@ -136,7 +136,7 @@ def select_replay_input(
     )
 
 
-def _select_witnesses(
+def _select_observers(
     nodes: set[int],
     gaps: Sequence[SensingGap],
     picks: Sequence[StoredPick],

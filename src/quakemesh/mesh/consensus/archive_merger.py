@@ -106,8 +106,10 @@ class ArchiveMerger:
                 alerts = [events.assign_version(draft, now, issuer_id, records) for draft in drafts]
         self._linker.send_request()
         # Each aggregator sends a version that enters the event table to its whole cell.
-        is_relayed = not all(self._events.is_too_old(alert, False, now) for alert in alerts)
-        self._step_time = self._clock.monotonic + (PACED_MERGE_INTERVAL_S if is_relayed else _STEP_INTERVAL_S)
+        is_distributed = not all(self._events.is_too_old(alert, False, now) for alert in alerts)
+        self._step_time = self._clock.monotonic + (
+            PACED_MERGE_INTERVAL_S if is_distributed else _STEP_INTERVAL_S
+        )
         return alerts
 
     def _review_event(

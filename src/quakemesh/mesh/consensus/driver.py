@@ -29,7 +29,7 @@ from quakemesh.mesh.consensus.witnesses import Witnesses
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.roles.routing import Routes
@@ -70,7 +70,7 @@ class Driver:
         clock: Clock,
         channel: Channel,
         detector: FailureDetector,
-        quorum: QuorumMonitor,
+        majority_monitor: MajorityMonitor,
         phase: PhaseTracker,
         routes: Routes,
         events: EventTable,
@@ -84,11 +84,11 @@ class Driver:
         self._events = events
         self._witnesses = witnesses
         self._replica = Replica(member.node_index, Acceptor(boot_id, member.chain.current))
-        self._election = Election(self._replica, clock, channel, detector, quorum, phase, routes)
+        self._election = Election(self._replica, clock, channel, detector, majority_monitor, phase, routes)
         self._linker = BatchLinker(member, clock, channel, detector.health, events)
         self._merger = ArchiveMerger(member, clock, channel, events, self._linker)
         self._filter = RequestFilter(
-            self._replica, self._election, planner, self._merger, clock, quorum, routes
+            self._replica, self._election, planner, self._merger, clock, majority_monitor, routes
         )
         self._tally = Tally(member, clock, channel, detector, events)
         self._pages = PageBuffer()
@@ -165,7 +165,7 @@ class Driver:
         self._update_replica()
         self._answer_requests()
         self._update_leadership(is_quake_waiting)
-        self._check_quorum()
+        self._check_majority()
         self._announce_resignation()
 
     def propose_alerts(self) -> None:
@@ -184,7 +184,7 @@ class Driver:
             alerts = self._merger.plan_alerts(issuer_id, records, leader.rounds)
         for alert in alerts:
             self._execute_outputs(replica.propose_alert(alert, self._planner.list_released_ids()))
-            self._check_quorum()
+            self._check_majority()
 
     def propose_reconfiguration(self, reconfiguration: Reconfiguration) -> None:
         # A new epoch needs a new ballot, which must not delay an alert.
@@ -272,7 +272,7 @@ class Driver:
             self._election.record_ballot(leader.ballot, epoch.emergency, is_prepared=False)
             self._member.counters["ballots.emergency" if epoch.emergency else "ballots.regular"] += 1
 
-    def _check_quorum(self) -> None:
+    def _check_majority(self) -> None:
         """Exclude the members that hold up a unanimous phase, and step down if a majority does not answer."""
         now, leader = self._clock.monotonic, self._replica.leader
         phases = self._list_open_phases(leader) if leader else []

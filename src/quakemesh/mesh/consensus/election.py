@@ -13,7 +13,7 @@ from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.consensus.core.replica import Replica
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Ballot, Epoch
@@ -49,7 +49,7 @@ class Election:
         clock: Clock,
         channel: Channel,
         detector: FailureDetector,
-        quorum: QuorumMonitor,
+        majority_monitor: MajorityMonitor,
         phase: PhaseTracker,
         routes: Routes,
     ) -> None:
@@ -57,7 +57,7 @@ class Election:
         self._clock = clock
         self._channel = channel
         self._detector = detector
-        self._quorum = quorum
+        self._majority_monitor = majority_monitor
         self._phase = phase
         self._routes = routes
         self._term = _NO_TERM
@@ -121,7 +121,11 @@ class Election:
 
     def may_propose(self, epoch: Epoch, quake_wait_s: float) -> bool:
         """An emergency ballot can be prepared before the regular majority has timed out."""
-        return not epoch.emergency or self._quorum.is_majority_missing() or self.is_stalled(quake_wait_s)
+        return (
+            not epoch.emergency
+            or self._majority_monitor.is_majority_missing()
+            or self.is_stalled(quake_wait_s)
+        )
 
     def select_epoch(self, quake_wait_s: float, lacks_certificate: bool) -> Epoch | None:
         """Return the epoch that should have a leader, if any. Without a quake, `quake_wait_s` is negative."""
@@ -137,7 +141,7 @@ class Election:
         is_quake_waiting = quake_wait_s >= 0
         # The ballot is then prepared while the timeout runs.
         is_at_risk = is_quake_waiting and self._is_majority_failing()
-        if not (is_at_risk or self._quorum.is_majority_missing()):
+        if not (is_at_risk or self._majority_monitor.is_majority_missing()):
             return regular
         outage_s = sorted(map(self._detector.get_outage_s, regular.members))[regular.majority - 1]
         is_quake_possible = is_quake_waiting or self._phase.current is Phase.DETECTING
@@ -166,7 +170,7 @@ class Election:
     def _is_majority_failing(self) -> bool:
         """Return whether the majority is silent, and one lost datagram cannot explain that."""
         detector, regular = self._detector, self._replica.acceptor.epoch
-        missing_count = regular.majority - self._quorum.count_answering_members()
+        missing_count = regular.majority - self._majority_monitor.count_answering_members()
         silent_count = sum(
             not (detector.is_answering(member) or detector.is_overdue(member)) for member in regular.members
         )

@@ -14,8 +14,8 @@ from quakemesh.mesh.consensus.witnesses import Witnesses
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.activation import RoleActivation
@@ -56,7 +56,7 @@ class CommitteeMember(RoleMachine):
         channel: Channel,
         detector: FailureDetector,
         probes: ProbeScheduler,
-        quorum: QuorumMonitor,
+        majority_monitor: MajorityMonitor,
         phase: PhaseTracker,
         events: EventTable,
         rng: random.Random,
@@ -68,7 +68,7 @@ class CommitteeMember(RoleMachine):
         self._clock = activation.clock
         self._channel = channel
         self._detector = detector
-        self._quorum = quorum
+        self._majority_monitor = majority_monitor
         self._phase = phase
         self._events = events
         self._routes = routes
@@ -86,13 +86,13 @@ class CommitteeMember(RoleMachine):
             activation.clock,
             channel,
             detector,
-            quorum,
+            majority_monitor,
             phase,
             routes,
             events,
             witnesses,
         )
-        self._monitor = CommitteeMonitor(member, activation.clock, detector, quorum, phase, routes)
+        self._monitor = CommitteeMonitor(member, activation.clock, detector, majority_monitor, phase, routes)
         self._step_timer = activation.create_timer(self._run_step)
         self._proposals = ProposalTable(
             member,
@@ -100,7 +100,7 @@ class CommitteeMember(RoleMachine):
             channel,
             detector,
             probes,
-            quorum,
+            majority_monitor,
             events,
             routes,
             self._planner,
@@ -139,7 +139,7 @@ class CommitteeMember(RoleMachine):
                     return
                 # The first version seldom alarms, so a leader that has failed since then must be replaced
                 # too.
-                self._quorum.request_results(self._detector.health.timeout_s)
+                self._majority_monitor.request_results(self._detector.health.timeout_s)
                 self._review_timer.start(self._detector.health.timeout_s + _BUSY_INTERVAL_S)
             case Resignation():
                 self._driver.handle_resignation(sender, message)
@@ -227,7 +227,7 @@ class CommitteeMember(RoleMachine):
         self._step_timer.start()
 
     def _run_step(self) -> None:
-        is_emergency = self._quorum.is_majority_missing()
+        is_emergency = self._majority_monitor.is_majority_missing()
         is_quake_waiting = self._planner.has_unpublished_quake(self._clock.wall, is_emergency)
         if is_quake_waiting:
             self._monitor.handle_waiting_quake()

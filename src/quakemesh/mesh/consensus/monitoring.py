@@ -4,7 +4,7 @@ import math
 
 from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.roles.routing import Routes
@@ -27,14 +27,14 @@ class CommitteeMonitor:
         member: LocalMember,
         clock: Clock,
         detector: FailureDetector,
-        quorum: QuorumMonitor,
+        majority_monitor: MajorityMonitor,
         phase: PhaseTracker,
         routes: Routes,
     ) -> None:
         self._member = member
         self._clock = clock
         self._detector = detector
-        self._quorum = quorum
+        self._majority_monitor = majority_monitor
         self._phase = phase
         self._routes = routes
         self._notice_limit = TokenBucket(1 / _NOTICE_INTERVAL_S, burst=1)
@@ -53,20 +53,20 @@ class CommitteeMonitor:
             return
         if is_late := self._clock.wall - onset_time > _LATE_S:
             self._alert_standbys()
-        has_failed_since_onset = is_late and self._quorum.is_majority_missing(_LATE_S / 3)
+        has_failed_since_onset = is_late and self._majority_monitor.is_majority_missing(_LATE_S / 3)
         outages_s = map(self._detector.get_outage_s, self._member.chain.current.members)
         if max(outages_s) > _OLD_OUTAGE_S and not has_failed_since_onset:
             self._recheck_time = self._clock.monotonic
 
     def handle_waiting_quake(self) -> None:
         self.check_members()
-        is_at_risk = self._quorum.count_answering_members() <= self._member.chain.current.majority
+        is_at_risk = self._majority_monitor.count_answering_members() <= self._member.chain.current.majority
         if is_at_risk and self._standby_alert_limit.take_token(self._clock.monotonic):
             self._alert_standbys()
 
     def check_members(self) -> None:
         self._phase.record_pick()
-        self._quorum.request_results(_RESULT_AGE_S_MAX)
+        self._majority_monitor.request_results(_RESULT_AGE_S_MAX)
         route = self._routes.get_committee_route()
         is_regular = self._member.node_index in route.default_replicas
         if is_regular and self._notice_limit.take_token(self._clock.monotonic):

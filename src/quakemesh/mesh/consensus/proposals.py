@@ -19,8 +19,8 @@ from quakemesh.mesh.consensus.event_planner import EventPlanner
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Timer
@@ -79,7 +79,7 @@ class ProposalTable:
         channel: Channel,
         detector: FailureDetector,
         probes: ProbeScheduler,
-        quorum: QuorumMonitor,
+        majority_monitor: MajorityMonitor,
         events: EventTable,
         routes: Routes,
         planner: EventPlanner,
@@ -91,7 +91,7 @@ class ProposalTable:
         self._channel = channel
         self._detector = detector
         self._probes = probes
-        self._quorum = quorum
+        self._majority_monitor = majority_monitor
         self._events = events
         self._routes = routes
         self._planner = planner
@@ -207,7 +207,9 @@ class ProposalTable:
 
     def _review_queued_districts(self) -> None:
         # An alert that is waiting for votes needs the processor more than its updates do.
-        is_waiting = self._planner.has_unpublished_quake(self._clock.wall, self._quorum.is_majority_missing())
+        is_waiting = self._planner.has_unpublished_quake(
+            self._clock.wall, self._majority_monitor.is_majority_missing()
+        )
         for district in list(self._queued_districts)[: 1 if is_waiting else _QUEUE_BATCH_SIZE]:
             del self._queued_districts[district]
             self._review_district(district)
@@ -283,7 +285,7 @@ class ProposalTable:
         Stolen keys of ordinary members cannot make the other members of those cells stop answering.
         """
         topology = self._member.roster.topology
-        if self._quorum.is_majority_missing():
+        if self._majority_monitor.is_majority_missing():
             return
         is_cut_off = True
         for pick in alert.quorum:

@@ -1,7 +1,7 @@
 """Replaces a failed committee member once a majority has independently chosen the same successor."""
 
 from quakemesh.mesh.clock import Clock
-from quakemesh.mesh.consensus.core.quorum import is_known_to_every_majority, may_replace_member
+from quakemesh.mesh.consensus.core.majorities import is_known_to_every_majority, may_replace_member
 from quakemesh.mesh.consensus.witnesses import ANSWER_AGE_S_MAX, Witnesses
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler

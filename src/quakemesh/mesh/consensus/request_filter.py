@@ -7,7 +7,7 @@ from quakemesh.mesh.consensus.archive_merger import ArchiveMerger
 from quakemesh.mesh.consensus.core.replica import Replica
 from quakemesh.mesh.consensus.election import Election
 from quakemesh.mesh.consensus.event_planner import EventPlanner
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.roles.candidates import RESULT_AGE_S_MAX
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.alerts import Epoch
@@ -27,7 +27,7 @@ class RequestFilter:
         planner: EventPlanner,
         merger: ArchiveMerger,
         clock: Clock,
-        quorum: QuorumMonitor,
+        majority_monitor: MajorityMonitor,
         routes: Routes,
     ) -> None:
         self._replica = replica
@@ -35,7 +35,7 @@ class RequestFilter:
         self._planner = planner
         self._merger = merger
         self._clock = clock
-        self._quorum = quorum
+        self._majority_monitor = majority_monitor
         self._routes = routes
         self._requests: dict[Hashable, tuple[float, LeaderRequest]] = {}
 
@@ -45,8 +45,8 @@ class RequestFilter:
 
     def add_request(self, request: LeaderRequest) -> None:
         if request.epoch.emergency:
-            is_missing = self._quorum.is_majority_missing()
-            self._quorum.request_results(_FAILURE_AGE_S_MAX if is_missing else _PROBE_AGE_S_MAX)
+            is_missing = self._majority_monitor.is_majority_missing()
+            self._majority_monitor.request_results(_FAILURE_AGE_S_MAX if is_missing else _PROBE_AGE_S_MAX)
         event_id = request.alert.event_id if isinstance(request, Accept) else None
         key = (request.ballot.leader, request.epoch, type(request), event_id)
         self._requests.pop(key, None)
@@ -86,7 +86,7 @@ class RequestFilter:
         if self._election.is_stalled(quake_wait_s) or not has_standbys(epoch, regular):
             return True
         # The leader has waited for a whole timeout, or will before it proposes.
-        if not self._quorum.is_majority_silent():
+        if not self._majority_monitor.is_majority_silent():
             return False
         # Better candidates that only the leader cannot reach would issue a second ID in their own epoch.
         best = self._routes.get_committee_route().list_best_answering(RESULT_AGE_S_MAX)

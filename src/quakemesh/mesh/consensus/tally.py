@@ -5,8 +5,8 @@ from functools import lru_cache
 from cachetools import LRUCache
 
 from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.consensus.core.majorities import is_decided
 from quakemesh.mesh.consensus.core.outputs import VoteRequest
-from quakemesh.mesh.consensus.core.quorum import is_decided
 from quakemesh.mesh.consensus.core.records import claims_quake
 from quakemesh.mesh.consensus.event_merging import is_expired_merge
 from quakemesh.mesh.dissemination.event_table import EventTable
@@ -70,7 +70,7 @@ class Tally:
             self._channel.send_reliably(request.ballot.leader, ReconfigurationAccepted, reply)
             return
         self._get_votes(request)[vote.node_index] = vote
-        # The certificate of an expired merge may go to the archive, from which nothing is relayed.
+        # The certificate of an expired merge may go to the archive, from which nothing is distributed.
         if not self._announce_decision(request) or is_expired_merge(request.alert):
             self._share_votes(request)
 

@@ -23,7 +23,7 @@ class AbsentReceivers(NodePart):
         self._sweep_timer = self._scheduler.create_timer(self._send_waiting_digests)
 
     def expect_answers(self, role: Role) -> None:
-        """Record that a live version has been relayed in `role`, which is a committee's or a district's."""
+        """Record that a live version was distributed in `role`, which is a committee's or a district's."""
         self._sent_times[role] = self._clock.monotonic
         position = self._routes.get_own_route(role).get_own_position() % REPLICA_COUNT
         self._review_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)

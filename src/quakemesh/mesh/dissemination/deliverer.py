@@ -1,10 +1,10 @@
-"""Passes trusted certificates to this member's runtime and to the relay."""
+"""Passes trusted certificates to this member's runtime and to the distributor."""
 
 from collections.abc import Callable
 
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.context import NodeContext, NodePart
-from quakemesh.mesh.dissemination.relay import Relay
+from quakemesh.mesh.dissemination.distributor import Distributor
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.effects import Delivery
 from quakemesh.mesh.liveness.local_health import TIMEOUT_S_MIN
@@ -19,9 +19,11 @@ _SIGNER_DELIVERY_DELAY_S_MAX = 0.12
 
 
 class Deliverer(NodePart):
-    def __init__(self, context: NodeContext, relay: Relay, on_events_changed: Callable[[], None]) -> None:
+    def __init__(
+        self, context: NodeContext, distributor: Distributor, on_events_changed: Callable[[], None]
+    ) -> None:
         super().__init__(context)
-        self._relay = relay
+        self._distributor = distributor
         self._on_events_changed = on_events_changed
         self._warnings, self._delivered = WarningTable(), AppliedTable()
         self._delivery_timer = self._scheduler.create_timer(self._emit_pending_deliveries)
@@ -51,13 +53,13 @@ class Deliverer(NodePart):
                 self._report_version(AlertVersion(entry.certificate, entry.deadline, is_released=True))
 
     def deliver_again(self, entry: TableEntry) -> None:
-        entry.relayed_roles.clear()
+        entry.distributed_roles.clear()
         self.deliver_entry(entry)
         self._on_events_changed()
 
-    def relay_untrusted_entry(self, entry: TableEntry) -> None:
+    def distribute_untrusted_entry(self, entry: TableEntry) -> None:
         entry.is_first_delivery = not self.has_delivered(entry.alert.event_id)
-        self._relay.relay_entry(entry)
+        self._distributor.distribute_entry(entry)
 
     def deliver_entry(self, entry: TableEntry) -> None:
         alert = entry.alert
@@ -77,7 +79,7 @@ class Deliverer(NodePart):
             self.emit_delivery(entry)
         if entry.is_emergency:
             self.on_trusted(entry)
-        self._relay.relay_entry(entry)
+        self._distributor.distribute_entry(entry)
 
     def emit_delivery(self, entry: TableEntry) -> None:
         alert = entry.alert
@@ -91,8 +93,8 @@ class Deliverer(NodePart):
         entry.warning_id = self._report_version(version)
         # The cited nodes keep a copy too, so that the alert outlives the loss of its whole committee.
         # An order has no signer in the mesh, and may follow the loss of the committee.
-        is_relayed_order = entry.certificate.is_order and self._member.has_upper_role
-        if is_relayed_order or self._member.node_index in (
+        is_distributed_order = entry.certificate.is_order and self._member.has_upper_role
+        if is_distributed_order or self._member.node_index in (
             *(member for epoch in certificate.epochs for member in epoch.members),
             *(pick.node_index for pick in alert.evidence),
         ):
@@ -118,7 +120,7 @@ class Deliverer(NodePart):
     def _handle_acknowledgement(self, peer: int, announcement: Announcement) -> None:
         """A signer delivers a new ID once a node outside the regular committee holds it."""
         if not announcement.certificate.epoch.emergency:
-            self._relay.cell_relay.shared_delivery.handle_acknowledgement(
+            self._distributor.cell_distributor.shared_delivery.handle_acknowledgement(
                 peer, announcement.certificate.alert
             )
         entry = self._events.find_entry(announcement.certificate)

@@ -33,7 +33,7 @@ class EmergencyTrust(NodePart):
         self._on_events_changed = on_events_changed
         self._exchange_count = 0
         self._exchange_timer = self._scheduler.create_timer(self._exchange_with_committee)
-        self._review_timer = self._scheduler.create_timer(self._review_relayed_entries)
+        self._review_timer = self._scheduler.create_timer(self._review_distributed_entries)
         self._consult_timer = self._scheduler.create_timer(self._consult_for_unconfirmed_entries)
         self._notices = TrustNotices(context)
         self._offer_timer = self._scheduler.create_timer(self._offer_to_absent_member)
@@ -45,18 +45,18 @@ class EmergencyTrust(NodePart):
         self._deliver_vouched_entries()
 
     def handle_announcement(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
-        """A sender that acts on an emergency certificate misses the majority, and relays no regular one."""
+        """A sender that acts on an emergency certificate misses the majority, and sends no regular one."""
         if self._counts_as_notice(announcement) and not entry.is_trusted:
             self.handle_notice(sender, TrustNotice(entry.alert.event_id))
         if not (entry.is_trusted or announcement.is_untrusted):
-            entry.is_relayed_by_replica |= self._routes.is_own_replica(sender)
+            entry.is_from_replica |= self._routes.is_own_replica(sender)
             self._exchange_timer.start(2 * self._detector.health.timeout_s)
             self._review_timer.start(_EXCHANGE_INTERVAL_S)
 
     def review_entry(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
         if self._counts_as_notice(announcement):
             self._notices.add_notice(sender, entry.alert.event_id)
-        if self._is_vouched(entry) or self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
+        if self._is_vouched(entry) or self._majority_monitor.is_majority_missing(_FAILURE_AGE_S_MAX):
             self._deliverer.deliver_entry(entry)
         elif self._notices.count_senders(entry.alert.event_id) and not self._member.has_upper_role:
             # The second notice is probably on its way, and the probes of a whole city would delay it.
@@ -65,18 +65,18 @@ class EmergencyTrust(NodePart):
             self.consult_committee(entry)
 
     def handle_results(self) -> None:
-        """Relay once the majority is silent, so that the timeouts of all tiers run in parallel."""
-        if not self._quorum.is_majority_silent():
+        """Distribute once the majority is silent, so that the timeouts of all tiers run in parallel."""
+        if not self._majority_monitor.is_majority_silent():
             return
         for entry in self._events:
             if not entry.is_trusted and entry.can_start_warning(self._clock) and self._may_trust(entry):
-                self._deliverer.relay_untrusted_entry(entry)
+                self._deliverer.distribute_untrusted_entry(entry)
 
     def handle_suspects_changed(self) -> None:
         """Trust the stored emergency certificates if the regular majority has just proved unreachable."""
         self._deliver_vouched_entries()
         untrusted = [entry for entry in self._events if not entry.is_trusted and self._may_trust(entry)]
-        if untrusted and self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
+        if untrusted and self._majority_monitor.is_majority_missing(_FAILURE_AGE_S_MAX):
             self._deliver_entries(untrusted)
         elif untrusted:
             self._complete_probe(untrusted)
@@ -90,7 +90,7 @@ class EmergencyTrust(NodePart):
         elif alert.is_live(self._clock.wall) or any(
             map(self._deliverer.has_delivered, alert.related_event_ids)
         ):
-            self._quorum.request_results(_PROBE_AGE_S_MAX)
+            self._majority_monitor.request_results(_PROBE_AGE_S_MAX)
 
     def _handle_trusted_entry(self, entry: TableEntry) -> None:
         self._notices.send_notices(entry)
@@ -110,7 +110,7 @@ class EmergencyTrust(NodePart):
         ]
         committee = self._member.chain.current
         absent = [peer for peer in committee.members if all(peer not in epoch.members for epoch in epochs)]
-        if not epochs or len(absent) < committee.majority or self._quorum.is_majority_missing():
+        if not epochs or len(absent) < committee.majority or self._majority_monitor.is_majority_missing():
             return
         self._remaining_offer_count -= 1
         if self._remaining_offer_count:
@@ -162,10 +162,10 @@ class EmergencyTrust(NodePart):
         self._exchange_count += 1
         self._repair.send_inventory(members[(self._member.node_index + self._exchange_count) % len(members)])
 
-    def _review_relayed_entries(self) -> None:
+    def _review_distributed_entries(self) -> None:
         """This member's own replicas miss the majority, so less evidence of its failure is needed."""
         unconfirmed = self._events.list_unconfirmed_entries(self._clock)
-        entries = [entry for entry in unconfirmed if entry.is_relayed_by_replica]
+        entries = [entry for entry in unconfirmed if entry.is_from_replica]
         connectivity = self._detector.connectivity
         if entries or (unconfirmed and connectivity.is_isolated):
             self._review_timer.start(_EXCHANGE_INTERVAL_S)
@@ -176,7 +176,7 @@ class EmergencyTrust(NodePart):
             self._check_usable_majority(entries)
 
     def _check_usable_majority(self, entries: list[TableEntry]) -> None:
-        self._quorum.request_results(_PROBE_AGE_S_MAX)
+        self._majority_monitor.request_results(_PROBE_AGE_S_MAX)
         epoch = self._member.chain.current
         if len(epoch.members) - sum(map(self._is_member_unusable, epoch.members)) < epoch.majority:
             self._deliver_entries(entries)
@@ -215,8 +215,8 @@ class EmergencyTrust(NodePart):
         """
         age_s = self._clock.monotonic - entry.announced_time
         return entry.has_authority and (
-            entry.is_relayed_by_replica
+            entry.is_from_replica
             or age_s <= _FAILURE_AGE_S_MAX
             or not entry.alert.is_live(self._clock.wall)
-            or not self._quorum.has_majority_answered_since(entry.received_time - _PROBE_AGE_S_MAX)
+            or not self._majority_monitor.has_majority_answered_since(entry.received_time - _PROBE_AGE_S_MAX)
         )

@@ -50,7 +50,7 @@ class ForkResolver(NodePart):
         sample = sensors[self._rng.sample(range(len(sensors)), min(len(sensors), _SAMPLE_SIZE))].tolist()
         self._polled_epochs = dict.fromkeys(sample)
         self._probes.request_results(sample)
-        self._quorum.request_results(0.0)
+        self._majority_monitor.request_results(0.0)
         self._decision_timer.start(_POLL_TIMEOUT_COUNT * self._health.timeout_s)
 
     def _is_cut_off(self) -> bool:
@@ -61,7 +61,7 @@ class ForkResolver(NodePart):
         )
         return 2 * answered_count <= len(
             self._polled_epochs
-        ) and not self._quorum.has_majority_answered_since(start_time)
+        ) and not self._majority_monitor.has_majority_answered_since(start_time)
 
     def _finish_poll(self) -> None:
         if self._is_cut_off():

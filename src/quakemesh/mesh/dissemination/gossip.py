@@ -13,11 +13,11 @@ from quakemesh.mesh.dissemination.archive_reader import ArchiveReader
 from quakemesh.mesh.dissemination.archive_server import POLL_INTERVAL_S, ArchiveServer
 from quakemesh.mesh.dissemination.deadlines import Deadlines
 from quakemesh.mesh.dissemination.deliverer import Deliverer
+from quakemesh.mesh.dissemination.distributor import Distributor
 from quakemesh.mesh.dissemination.emergency_trust import EmergencyTrust
 from quakemesh.mesh.dissemination.event_table import is_superseded
 from quakemesh.mesh.dissemination.fork_resolver import ForkResolver
 from quakemesh.mesh.dissemination.link_receiver import LinkReceiver
-from quakemesh.mesh.dissemination.relay import Relay
 from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.dissemination.retired_epochs import is_current_quake
 from quakemesh.mesh.dissemination.table_entry import TableEntry
@@ -55,8 +55,8 @@ class Gossip(NodePart):
         on_epoch_changed: Callable[[], None],
     ) -> None:
         super().__init__(context)
-        self._relay = Relay(context)
-        self._deliverer = Deliverer(context, self._relay, on_events_changed)
+        self._distributor = Distributor(context)
+        self._deliverer = Deliverer(context, self._distributor, on_events_changed)
         self._repair = Repair(context)
         self._deadlines = Deadlines(context, self._repair, clock_monitor, on_events_changed)
         self._channel.stamp_announcement = self._deadlines.stamp_announcement
@@ -92,7 +92,7 @@ class Gossip(NodePart):
             case Announcement():
                 self._handle_announcement(sender, message)
             case DeliveryReport():
-                self._relay.cell_relay.shared_delivery.handle_report(sender, message)
+                self._distributor.cell_distributor.shared_delivery.handle_report(sender, message)
             case TrustNotice():
                 self._emergency_trust.handle_notice(sender, message)
             case ArchiveQuery():
@@ -120,7 +120,7 @@ class Gossip(NodePart):
         self._events.remove_old_entries(self._clock.wall)
 
     def compare_digest(self, sender: int, heartbeat: Heartbeat) -> None:
-        if not self._relay.cell_relay.handle_heartbeat(sender, heartbeat):
+        if not self._distributor.cell_distributor.handle_heartbeat(sender, heartbeat):
             self._repair.compare_digest(sender, heartbeat)
 
     def restore_versions(self, certificates: Iterable[Certificate]) -> None:
@@ -156,7 +156,7 @@ class Gossip(NodePart):
         if changes:
             self._effects.pending.epoch_changes += changes
             self._on_epoch_changed()
-            self._relay.cell_relay.relay_epoch_changes(changes)
+            self._distributor.cell_distributor.distribute_epoch_changes(changes)
 
     def handle_roster_changed(self) -> None:
         for entry in self._events:
@@ -185,7 +185,7 @@ class Gossip(NodePart):
         self._emergency_trust.handle_results()
 
     def handle_suspects_changed(self) -> None:
-        self._relay.cell_relay.absent_members.handle_suspects_changed()
+        self._distributor.cell_distributor.absent_members.handle_suspects_changed()
         self._emergency_trust.handle_suspects_changed()
 
     def handle_clock_corrected(self) -> None:
@@ -309,8 +309,8 @@ class Gossip(NodePart):
             entry.has_reused_time = False
             self._deliverer.deliver_again(entry)
         self._emergency_trust.handle_announcement(entry, sender, announcement)
-        if entry.is_trusted or entry.relayed_roles:
-            self._relay.relay_entry(entry)
+        if entry.is_trusted or entry.distributed_roles:
+            self._distributor.distribute_entry(entry)
 
     def _verify_certificate(self, sender: int, announcement: Announcement) -> bool:
         """Raise VerificationError for an invalid certificate. Return False if it may be valid later."""

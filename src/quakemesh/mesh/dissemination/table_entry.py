@@ -17,7 +17,7 @@ class TableEntry:
     announced_time: float = 0.0
     has_authority: bool = True
     """False once its signers are revoked: receivers with that roster need the alert issued again."""
-    is_relayed_by_replica: bool = False
+    is_from_replica: bool = False
     """A holder of a role above this member has acted on this emergency certificate."""
     deadline: float = -math.inf
     """When the alert expires on the monotonic clock. It is -inf while the age is unknown."""
@@ -28,7 +28,7 @@ class TableEntry:
     awaits_catch_up: bool = False
     """The delivery is pending because an earlier process may have delivered a higher version."""
     requested_roles: set[Role] = field(default_factory=set)
-    relayed_roles: set[Role] = field(default_factory=set)
+    distributed_roles: set[Role] = field(default_factory=set)
 
     @property
     def alert(self) -> Alert:

@@ -46,7 +46,7 @@ class TrustNotices(NodePart):
         return max(counts, default=0)
 
     def send_notices(self, entry: TableEntry) -> None:
-        """Call this before relaying `entry`. All notices leave a home uplink in the time of three copies."""
+        """Call this before sending `entry`. All notices leave a home uplink in the time of three copies."""
         member, event_id = self._member, entry.alert.event_id
         if has_regular_majority(entry.certificate, member.chain.current):
             return
@@ -69,7 +69,7 @@ class TrustNotices(NodePart):
         return [replica for route in routes for replica in route.get_replicas()]
 
     def _find_route(self, sender: int) -> Route | None:
-        """Return the role in which `sender` may speak to this member, which relays to all below its own."""
+        """Return the role in which `sender` may speak to this member, which serves all below its own."""
         member, topology = self._member, self._member.roster.topology
         district, roles = topology.get_district(sender), member.active_roles
         if district is None or member.cell is None or member.node_index in member.chain.current.members:

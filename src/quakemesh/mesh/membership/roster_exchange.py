@@ -195,14 +195,14 @@ class RosterExchange:
                 self._sender.add_datagram(key, send, is_urgent)
 
     def _is_request_urgent(self, peer: int) -> bool:
-        """After a revocation of its signers, an alert is issued and relayed again, which needs the roster."""
+        """After a revocation of its signers, an alert is issued and sent again, which needs the roster."""
         roster, committee = self._table.roster, self._chain.current.members
         topology = roster.topology
         if peer in committee or peer in topology.committee_ranking[:_CANDIDATE_COUNT]:
             return True
         if not any(map(roster.is_revoked, committee)):
             return False
-        # An associator relays no emergency certificate while its roster lets revoked members form a majority.
+        # An associator sends no emergency certificate while its roster lets revoked members form a majority.
         district = topology.get_district(peer)
         return district is not None and peer in topology.rank_associators(district)[:_CANDIDATE_COUNT]
 

@@ -10,7 +10,7 @@ from enum import Enum, auto
 from cachetools import FIFOCache
 
 from quakemesh.mesh.liveness.local_health import LocalHealth
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.local_member import IDLE_TIMEOUT_S, LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.route import Route
@@ -44,7 +44,7 @@ class RoleActivation:
         member: LocalMember,
         scheduler: Scheduler,
         health: LocalHealth,
-        quorum: QuorumMonitor,
+        majority_monitor: MajorityMonitor,
         phase: PhaseTracker,
     ) -> None:
         self.route = route
@@ -53,7 +53,7 @@ class RoleActivation:
         self._member = member
         self._scheduler = scheduler
         self._health = health
-        self._quorum = quorum
+        self._majority_monitor = majority_monitor
         self._phase = phase
         self._mode = RoleMode.STANDBY
         self._request_times: FIFOCache[int, float] = FIFOCache(_CONFIRMING_SENDER_COUNT)
@@ -116,7 +116,7 @@ class RoleActivation:
         if route.is_distant_candidate(node_index):
             return False
         if route.role is Role.COMMITTEE:
-            return self._quorum.count_answering_members() < len(self._member.chain.current.members)
+            return self._majority_monitor.count_answering_members() < len(self._member.chain.current.members)
         cutoff_time = self.clock.monotonic - _CONFIRMATION_AGE_S_MAX
         sender_count = sum(time >= cutoff_time for time in self._request_times.values())
         is_confirmed = sender_count == _CONFIRMING_SENDER_COUNT

@@ -10,8 +10,8 @@ from quakemesh.errors import VerificationError
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.local_health import SUMMARY_INTERVAL_S_MAX, TIMEOUT_S_MIN
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.activation import RoleActivation
@@ -81,7 +81,7 @@ class Aggregator(RoleMachine):
         member: LocalMember,
         detector: FailureDetector,
         probes: ProbeScheduler,
-        quorum: QuorumMonitor,
+        majority_monitor: MajorityMonitor,
         phase: PhaseTracker,
         events: EventTable,
         routes: Routes,
@@ -92,7 +92,7 @@ class Aggregator(RoleMachine):
         self._clock = activation.clock
         self._detector = detector
         self._probes = probes
-        self._quorum = quorum
+        self._majority_monitor = majority_monitor
         self._phase = phase
         self._routes = routes
         self._levels = LevelFilter(member, activation.clock, events)
@@ -195,8 +195,8 @@ class Aggregator(RoleMachine):
         is_urgent = poll.is_degraded and is_credible and not self._is_polled()
         self._pacer.add_weight(_POLL_WEIGHT if is_urgent else _AMPLITUDE_WEIGHT)
         if poll.is_majority_missing and is_credible and health.is_prompt:
-            # An emergency certificate is relayed only after this node's own probe has timed out.
-            self._quorum.request_results(2 * TIMEOUT_S_MIN)
+            # An emergency certificate is distributed only after this node's own probe has timed out.
+            self._majority_monitor.request_results(2 * TIMEOUT_S_MIN)
         self._poll_time = now
         if self._sent_offline_nodes or self._sent_late_nodes or self._list_recent_picks():
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)

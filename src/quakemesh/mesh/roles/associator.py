@@ -11,8 +11,8 @@ from quakemesh.mesh.consensus.proposals import is_evidence_valid
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.effects import EffectQueue
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.activation import RoleActivation
@@ -67,7 +67,7 @@ class Associator(RoleMachine):
         scheduler: Scheduler,
         detector: FailureDetector,
         probes: ProbeScheduler,
-        quorum: QuorumMonitor,
+        majority_monitor: MajorityMonitor,
         phase: PhaseTracker,
         events: EventTable,
         effects: EffectQueue,
@@ -88,7 +88,9 @@ class Associator(RoleMachine):
         self._is_refining = district % math.ceil(self._district_count / _REFINING_DISTRICT_COUNT) == 0
         self._view = DistrictView(member, scheduler, detector, phase, effects, routes, district)
         detector.health.sender_count = REPLICA_COUNT * len(topology.get_covered_cells(district))
-        self._poller = Poller(activation, self._view, member, detector, probes, quorum, phase, events, routes)
+        self._poller = Poller(
+            activation, self._view, member, detector, probes, majority_monitor, phase, events, routes
+        )
         self._tracks: list[_Track] = []
         self._known_events: list[KnownEvent] = []
         self._shaking = ShakingMonitor(member.roster.stations)

@@ -8,8 +8,8 @@ import math
 
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.activation import RoleActivation
@@ -44,7 +44,7 @@ class Poller:
         member: LocalMember,
         detector: FailureDetector,
         probes: ProbeScheduler,
-        quorum: QuorumMonitor,
+        majority_monitor: MajorityMonitor,
         phase: PhaseTracker,
         events: EventTable,
         routes: Routes,
@@ -55,7 +55,7 @@ class Poller:
         self._member = member
         self._detector = detector
         self._probes = probes
-        self._quorum = quorum
+        self._majority_monitor = majority_monitor
         self._phase = phase
         self._events = events
         self._routes = routes
@@ -190,7 +190,9 @@ class Poller:
         self._notify_committee()
         self._poll_time, self._needs_summaries = self._clock.monotonic, False
         is_degraded = connectivity.is_newly_partitioned or self._has_unconfirmed_alert()
-        self._last_poll = Poll(is_degraded, self._view.is_fragment, self._quorum.is_majority_missing())
+        self._last_poll = Poll(
+            is_degraded, self._view.is_fragment, self._majority_monitor.is_majority_missing()
+        )
         for route in self._view.list_cell_routes():
             route.publish(Poll, self._last_poll)
             route.recheck_suspects()

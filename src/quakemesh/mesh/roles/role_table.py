@@ -19,14 +19,14 @@ RoleMessage = PickReport | Summary | Poll | Heartbeat | CommitteeMessage
 class RoleTable:
     def __init__(self, context: NodeContext) -> None:
         member, scheduler, routes, rng = context.member, context.scheduler, context.routes, context.rng
-        shared = context.detector, context.probes, context.quorum, context.phase, context.events
+        shared = context.detector, context.probes, context.majority_monitor, context.phase, context.events
         self._member = member
         self._create_activation: Callable[[Role], RoleActivation] = lambda role: RoleActivation(
             routes.get_own_route(role),
             member,
             scheduler,
             context.detector.health,
-            context.quorum,
+            context.majority_monitor,
             context.phase,
         )
         self._factories: dict[Role, Callable[[RoleActivation], RoleMachine]] = {

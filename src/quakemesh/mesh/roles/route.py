@@ -11,8 +11,8 @@ from dataclasses import dataclass, field
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
+from quakemesh.mesh.liveness.majority_monitor import MajorityMonitor
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
-from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.candidates import RESULT_AGE_S_MAX, Candidates
@@ -59,7 +59,7 @@ class Route(Candidates):
         channel: Channel,
         detector: FailureDetector,
         probes: ProbeScheduler,
-        quorum: QuorumMonitor,
+        majority_monitor: MajorityMonitor,
         phase: PhaseTracker,
         events: EventTable,
         role: Role,
@@ -67,7 +67,7 @@ class Route(Candidates):
     ) -> None:
         super().__init__(role, ranking, member, scheduler.clock, detector, probes)
         self._channel = channel
-        self._quorum = quorum
+        self._majority_monitor = majority_monitor
         self._phase = phase
         self._events = events
         self._publications: dict[Hashable, _Publication] = {}
@@ -245,7 +245,7 @@ class Route(Candidates):
             return self.get_replicas()
         # Where links are not transitive, a leader chooses other standbys than this node does.
         is_monitored = self._clock.monotonic < self._monitor_end_time
-        is_silent = self._quorum.count_answering_members() < self._member.chain.current.majority
+        is_silent = self._majority_monitor.count_answering_members() < self._member.chain.current.majority
         if is_monitored and is_silent and not self._detector.health.is_congested:
             return self._get_candidates(_COMMITTEE_TARGET_COUNT)
         return []

@@ -26,7 +26,7 @@ PROBE_TEST_ID = 0
 _START_NODE_COUNT = 8
 
 
-class SilentTestRelay:
+class SilentTestForwarder:
     """The part that runs on a sensor node. `can_vote` tells whether its committee role could sign now."""
 
     def __init__(
@@ -42,7 +42,7 @@ class SilentTestRelay:
         self._channel = channel
         self._routes = routes
         self._can_vote = can_vote
-        self._relay_times: dict[tuple[int, Role], float] = {}
+        self._forward_times: dict[tuple[int, Role], float] = {}
 
     def handle_test(self, test: SilentTest) -> None:
         role = test.role
@@ -53,10 +53,10 @@ class SilentTestRelay:
                 self._channel.send(test.gateway, SilentTestReply(PROBE_TEST_ID, Role.MEMBER, None))
             return
         # This drops the copies from other replicas, and bounds the traffic that a peer can cause.
-        elapsed_s = self._clock.monotonic - self._relay_times.get((test.gateway, role), -math.inf)
+        elapsed_s = self._clock.monotonic - self._forward_times.get((test.gateway, role), -math.inf)
         if elapsed_s < RESEND_INTERVAL_S / 2 or not self._is_working(role):
             return
-        self._relay_times[test.gateway, role] = self._clock.monotonic
+        self._forward_times[test.gateway, role] = self._clock.monotonic
         vote = None
         if role is Role.COMMITTEE:
             vote = sign_test_vote(

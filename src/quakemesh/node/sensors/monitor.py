@@ -38,9 +38,9 @@ _DELAY_S_MIN, _DELAY_S_MAX = -0.5, 2.0
 _SEEDLINK_INTERVAL_S, _SEEDLINK_DELAY_S_MAX = 40.0, 8.0
 _USABLE_GRAVITY_RATIO_MAX = 3.0
 # The detector takes a node for silent if its pick has not arrived this long after the wave.
-_WITNESS_DELAY_S_MAX = 1.2
+_OBSERVER_DELAY_S_MAX = 1.2
 # Packets of this length alone give that mean delay.
-_WITNESS_PACKET_S_MAX = 2 * _WITNESS_DELAY_S_MAX
+_OBSERVER_PACKET_S_MAX = 2 * _OBSERVER_DELAY_S_MAX
 _AVERAGING_S = 20.0
 _DELAY_SUM_S, _DELAY_SUM_COUNT = 1.0, 9
 
@@ -119,12 +119,12 @@ class SensorMonitor:
         """Return whether the sensor gives picks, but usually after the detector has stopped waiting."""
         return (
             self._is_armed
-            and self.measure_delay_s(now, host_error_s) + self._get_excess_delay_s() > _WITNESS_DELAY_S_MAX
+            and self.measure_delay_s(now, host_error_s) + self._get_excess_delay_s() > _OBSERVER_DELAY_S_MAX
         )
 
     def would_pick_in_time(self, now: Instant, host_error_s: float) -> bool:
         """Return whether a wave at this moment would give a pick before the detector stops waiting for it."""
-        has_samples = now.monotonic - self._signal_time <= _WITNESS_PACKET_S_MAX
+        has_samples = now.monotonic - self._signal_time <= _OBSERVER_PACKET_S_MAX
         return self._is_armed and has_samples and not self.is_late(now, host_error_s)
 
     def close_interval(self) -> None:

@@ -70,7 +70,7 @@ class QuakeSearch:
         """Start a track if there is a quake. Return None then, and if the picks are too few to be unusual."""
         is_near = np.abs(self.picks.times - focus_time) <= max(_HALF_WINDOWS_S)
         picked_sites = self.picks.sites[is_near & (self.picks.claims == UNCLAIMED)]
-        with self.sites.select_witnesses(picked_sites, now - focus_time):
+        with self.sites.select_observers(picked_sites, now - focus_time):
             return self._search_live_sites(focus_time, now)
 
     def _search_live_sites(self, focus_time: float, now: float) -> Refusal | None:

@@ -163,7 +163,7 @@ class SiteMap:
         self._delays_s[sites] = delays_s
 
     @contextmanager
-    def select_witnesses(self, picked_sites: IndexArray, elapsed_s: float) -> Iterator[None]:
+    def select_observers(self, picked_sites: IndexArray, elapsed_s: float) -> Iterator[None]:
         """Decide which late sites count as live against a wave that `picked_sites` picked `elapsed_s` ago.
 
         If most of those are late too, `has_late_wave` is set, and the sites count whose delay has passed.

@@ -96,7 +96,7 @@ def find_failed_gate(context: CandidateContext) -> Verdict | None:
     if gates.is_weak_within_footprint(context):
         return Verdict.LOCAL_SOURCES
     picking_share = max(context.core_share, candidate.wave.pick_probability)
-    if picking_share < settings.picking_share_min or gates.lacks_witnesses(context):
+    if picking_share < settings.picking_share_min or gates.lacks_corroboration(context):
         return Verdict.FEW_SITES_PICKED
     return None
 

@@ -16,9 +16,9 @@ _QUORUM_SEARCH_SITE_COUNTS = (8, 128)
 _FOOTPRINT_RADII_KM = (0.2, 0.5)
 _FOOTPRINT_SHAKING_RATIOS = (1.5, 1.0)
 _REACHED_NODE_COUNT_MIN = FORGED_NODE_COUNT_MAX + 4
-_OUTER_WITNESS_COUNT_MIN = 3
-_WITNESS_TIMEOUT_S = 0.85
-# In a sparser network the witnesses come later, and waiting would break the promise of a timely alert.
+_OUTER_OBSERVER_COUNT_MIN = 3
+_OBSERVER_TIMEOUT_S = 0.85
+# In a sparser network the observers come later, and waiting would break the promise of a timely alert.
 _WAIT_SITE_COUNTS = (30, 90, 120)
 _WAITS_S = (0.35, 0.8, 1.2)
 _APPARENT_VELOCITY_KM_S = 7.5
@@ -48,14 +48,14 @@ def is_weak_within_footprint(context: CandidateContext) -> bool:
     return amplitude < ratio_min * context.settings.strong_shaking_m_s2
 
 
-def lacks_witnesses(context: CandidateContext) -> bool:
+def lacks_corroboration(context: CandidateContext) -> bool:
     """Return whether stolen keys could have signed all the picks, while further sites can still refute them.
 
-    A witness is a site that the wave has passed, or reaches soon enough for a timely alert.
+    An observer is a site that the wave has passed, or reaches soon enough for a timely alert.
     """
     candidate = context.candidate
     observations = context.picks.get_all_observations(candidate.rows[: FORGED_NODE_COUNT_MAX + 1])
-    node_count, can_wait = len(observations), context.age_s < _WITNESS_TIMEOUT_S
+    node_count, can_wait = len(observations), context.age_s < _OBSERVER_TIMEOUT_S
     if node_count > FORGED_NODE_COUNT_MAX:
         return False
     if _is_chatter_spreading(context, node_count, can_wait):
@@ -68,7 +68,7 @@ def lacks_witnesses(context: CandidateContext) -> bool:
     is_outer = candidate.site_arrivals > candidate.site_arrivals[candidate.sites].max()
     return can_wait or bool(
         peaks[node_count // 2] >= _TRIGGERING_AMPLITUDE_M_S2
-        and np.count_nonzero(is_reached & is_outer) >= _OUTER_WITNESS_COUNT_MIN
+        and np.count_nonzero(is_reached & is_outer) >= _OUTER_OBSERVER_COUNT_MIN
     )
 
 

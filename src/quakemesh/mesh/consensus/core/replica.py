@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from quakemesh.mesh.consensus.core.acceptor import Acceptor
 from quakemesh.mesh.consensus.core.leader import Leader
+from quakemesh.mesh.consensus.core.majorities import has_caught_up
 from quakemesh.mesh.consensus.core.outputs import Output, Send, VoteRequest
-from quakemesh.mesh.consensus.core.quorum import has_caught_up
 from quakemesh.mesh.consensus.core.records import build_records, claims_quake
 from quakemesh.protocol.alerts import Alert, Ballot, Epoch
 from quakemesh.protocol.messages import (

@@ -7,7 +7,7 @@ from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.local_member import LocalMember
 
 
-class QuorumMonitor:
+class MajorityMonitor:
     def __init__(self, member: LocalMember, detector: FailureDetector, probes: ProbeScheduler) -> None:
         self._member = member
         self._detector = detector

@@ -40,22 +40,22 @@ class _Event:
     """Those for which `entry` is a refinement that has not been sent."""
 
 
-class CellRelay(NodePart):
+class CellDistributor(NodePart):
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
-        self._relayed_events: FIFOCache[str, _Event] = FIFOCache(EVENT_COUNT_MAX)
+        self._distributed_events: FIFOCache[str, _Event] = FIFOCache(EVENT_COUNT_MAX)
         self._urgency = UrgencyFilter(self._member, self._clock)
         self._thresholds: dict[int, float] = {}
         self.absent_members = AbsentMembers(context, self._list_live_entries)
         self.shared_delivery = SharedDelivery(context, self.absent_members)
-        self._relayed_digest = 0
+        self._distributed_digest = 0
         # A member with one of these digests lacks only refinements that are still to be sent.
         self._held_digests: deque[int] = deque(maxlen=_HELD_DIGEST_COUNT_MAX)
         self._refinement_timer = self._scheduler.create_timer(self._send_refinements)
 
-    def relay_entry(self, entry: TableEntry) -> None:
+    def distribute_entry(self, entry: TableEntry) -> None:
         alert, now = entry.alert, self._clock.monotonic
-        event = self._relayed_events.setdefault(alert.event_id, _Event(entry, now))
+        event = self._distributed_events.setdefault(alert.event_id, _Event(entry, now))
         is_update = event.entry is not entry and _is_update(event.entry, entry)
         urgent_members = self._select_urgent_members(entry)
         event.entry = entry
@@ -63,10 +63,10 @@ class CellRelay(NodePart):
         if urgent_members:
             self._send_urgent_entry(entry, urgent_members)
         if is_update and not urgent_members:
-            self._held_digests.append(self._relayed_digest)
+            self._held_digests.append(self._distributed_digest)
         else:
             self._held_digests.clear()
-        self._relayed_digest = self._events.digest
+        self._distributed_digest = self._events.digest
         event.outdated_members = other_members if is_update else set()
         is_last_widening = self._has_just_alarmed_network(event)
         if not is_update:
@@ -80,7 +80,7 @@ class CellRelay(NodePart):
             hold_s = _HOLD_AGE_RATIO * (now - event.first_time)
             self._refinement_timer.start(min(max(hold_s, _HOLD_S_MIN), _HOLD_S_MAX))
 
-    def relay_epoch_changes(self, changes: Sequence[EpochChange]) -> None:
+    def distribute_epoch_changes(self, changes: Sequence[EpochChange]) -> None:
         """A member cannot verify a certificate of an unknown epoch, and its request may be late or lost."""
         update = EpochUpdate(tuple(changes[-EPOCH_CHANGE_COUNT_MAX:]))
         for peer in {*self._routes.list_cell_share(rotation=0), *self._routes.list_cell_share(rotation=1)}:
@@ -95,13 +95,13 @@ class CellRelay(NodePart):
             known = self._thresholds | {sender: heartbeat.alarm_intensity}
             self._thresholds = {peer: known[peer] for peer in known.keys() & self._member.cell_members}
         is_same_epoch = heartbeat.epoch_number == self._member.chain.current.number
-        is_table_relayed = self._events.digest == self._relayed_digest
-        return is_same_epoch and is_table_relayed and heartbeat.event_digest in self._held_digests
+        is_table_distributed = self._events.digest == self._distributed_digest
+        return is_same_epoch and is_table_distributed and heartbeat.event_digest in self._held_digests
 
     def _list_live_entries(self) -> list[TableEntry]:
         return [
             event.entry
-            for event in self._relayed_events.values()
+            for event in self._distributed_events.values()
             if event.entry.can_start_warning(self._clock)
         ]
 
@@ -137,7 +137,7 @@ class CellRelay(NodePart):
             self._refinement_timer.start(_HOLD_S_MIN if is_congested else uplink.total_queue_s)
             return
         self._held_digests.clear()
-        for event in self._relayed_events.values():
+        for event in self._distributed_events.values():
             if event.outdated_members:
                 share = self._routes.list_cell_share(rotation=get_revision(event.entry.alert.version))
                 members = [peer for peer in share if peer in event.outdated_members]

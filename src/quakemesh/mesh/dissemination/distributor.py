@@ -11,34 +11,34 @@ from collections.abc import Iterable
 from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.absent_receivers import AbsentReceivers
 from quakemesh.mesh.dissemination.announcements import announce_entry, build_announcement
-from quakemesh.mesh.dissemination.cell_relay import CellRelay
-from quakemesh.mesh.dissemination.district_relay import DistrictRelay
+from quakemesh.mesh.dissemination.cell_distributor import CellDistributor
+from quakemesh.mesh.dissemination.district_distributor import DistrictDistributor
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol.messages import Role
 
 _CELL_BURST_S = 0.24  # 30 certificates at 1 Mbit/s
 
 
-class Relay(NodePart):
+class Distributor(NodePart):
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
         self._absent_receivers = AbsentReceivers(context)
-        self._district_relay = DistrictRelay(context)
-        self.cell_relay = CellRelay(context)
+        self._district_distributor = DistrictDistributor(context)
+        self.cell_distributor = CellDistributor(context)
 
-    def relay_entry(self, entry: TableEntry) -> None:
-        """Relay `entry` once in each role in which that was requested."""
+    def distribute_entry(self, entry: TableEntry) -> None:
+        """Distribute `entry` once in each role in which that was requested."""
         cell, district = self._member.cell, self._member.district
         if cell is None or district is None:
             return
-        roles = entry.requested_roles - entry.relayed_roles
-        entry.relayed_roles |= roles
+        roles = entry.requested_roles - entry.distributed_roles
+        entry.distributed_roles |= roles
         if Role.COMMITTEE in roles:
-            self._relay_from_committee(entry, district)
+            self._distribute_from_committee(entry, district)
         if Role.ASSOCIATOR in roles:
-            self._relay_from_district(entry, district)
+            self._distribute_from_district(entry, district)
         if Role.AGGREGATOR in roles:
-            self.cell_relay.relay_entry(entry)
+            self.cell_distributor.distribute_entry(entry)
         if entry.can_start_warning(self._clock):
             for role in roles & {Role.COMMITTEE, Role.ASSOCIATOR}:
                 self._absent_receivers.expect_answers(role)
@@ -47,7 +47,7 @@ class Relay(NodePart):
             # Each aggregator now sends its cell a burst, behind which its acknowledgements wait.
             self._detector.health.expect_queue(_CELL_BURST_S)
 
-    def _relay_from_committee(self, entry: TableEntry, own_district: int) -> None:
+    def _distribute_from_committee(self, entry: TableEntry, own_district: int) -> None:
         roster = self._member.roster
         announce_entry(self._channel, roster.gateway_indexes, Role.MEMBER, entry)
         announce_entry(self._channel, entry.certificate.epoch.members, Role.COMMITTEE, entry)
@@ -56,14 +56,14 @@ class Relay(NodePart):
         districts = [district for district in shaken if district is not None]
         self._announce_to_districts([*districts, 0, own_district], entry)
 
-    def _relay_from_district(self, entry: TableEntry, district: int) -> None:
+    def _distribute_from_district(self, entry: TableEntry, district: int) -> None:
         topology = self._member.roster.topology
         # The tree bounds the hop count; the adjacent districts route around a failed branch.
         children = topology.list_child_districts(district)
         position = self._routes.get_district_route(district).get_own_position()
         self._announce_to_districts([*children, *topology.get_adjacent_districts(district)], entry, position)
         self._announce_to_districts([district], entry)
-        self._district_relay.relay_entry(entry, district)
+        self._district_distributor.distribute_entry(entry, district)
 
     def _announce_to_districts(
         self, districts: Iterable[int], entry: TableEntry, position: int | None = None

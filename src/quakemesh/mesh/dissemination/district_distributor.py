@@ -17,7 +17,7 @@ _WAITING_COUNT_MAX = 512
 _SENDER_SILENCE_S_MAX = 3.0
 
 
-class DistrictRelay(NodePart):
+class DistrictDistributor(NodePart):
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
         self._urgency = UrgencyFilter(self._member, self._clock)
@@ -25,7 +25,7 @@ class DistrictRelay(NodePart):
         self._waiting_entries: dict[tuple[str, bool, int], TableEntry] = {}
         self._refinement_timer = self._scheduler.create_timer(self._send_refinements)
 
-    def relay_entry(self, entry: TableEntry, district: int) -> None:
+    def distribute_entry(self, entry: TableEntry, district: int) -> None:
         topology, event_id = self._member.roster.topology, entry.alert.event_id
         cells = topology.district_cells[district]
         members = [node for cell in cells for node in topology.cell_members[cell].tolist()]
