@@ -14,7 +14,7 @@ import numpy as np
 import typer
 
 from benchmarks.decision.overlaps import CaseSet, generate_case_set
-from benchmarks.decision.runner import find_qualification, iterate_evaluations
+from benchmarks.decision.runner import iterate_evaluations
 from benchmarks.decision.waveforms import load_noise_records
 from benchmarks.detection.common import (
     EVALUATION_INTERVAL_S,
@@ -22,6 +22,7 @@ from benchmarks.detection.common import (
     map_seeds,
     measure_alarmed_share,
 )
+from benchmarks.qualifying_pick import find_qualifying_time, select_p_picks
 from quakemesh.seismology.settings import DetectorSettings
 
 FIRST_TEST_SEED = 1_000_000
@@ -63,7 +64,12 @@ def run_seed(settings, case_set, seed):
     outcomes = []
     for case in generate_case_set(case_set, "test", seed):
         is_noise = case.p_times is None
-        start_time, is_due = (case.start_time, False) if is_noise else find_qualification(case)
+        start_time = (
+            case.start_time
+            if is_noise
+            else find_qualifying_time(case.stations, select_p_picks(case.picks, case.p_times))
+        )
+        is_due = start_time < math.inf
         if (is_noise or (is_due and not case.backlog_s)) and (time := find_alert_time(case, settings)):
             latency_s = float(time - start_time) if time < math.inf else None
             is_false = is_noise and latency_s is not None and not case.follows_quake

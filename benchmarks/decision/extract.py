@@ -11,9 +11,10 @@ import numpy as np
 
 from benchmarks.decision.candidates import save_candidates
 from benchmarks.decision.overlaps import CaseSet, generate_case_set
-from benchmarks.decision.runner import P_WINDOW_S, find_qualification, iterate_evaluations
+from benchmarks.decision.runner import iterate_evaluations
 from benchmarks.decision.waveforms import load_noise_records
 from benchmarks.detection.common import map_seeds
+from benchmarks.qualifying_pick import find_qualifying_time, select_p_picks
 from quakemesh.seismology.association import quake_search
 from quakemesh.seismology.classification.decision_rule import Judgment, Verdict, find_failed_gate
 from quakemesh.seismology.classification.features import compute_features
@@ -21,6 +22,7 @@ from quakemesh.seismology.classification.gates import has_quorum
 
 _INTERVAL_RANGE_S = (0.05, 0.12)
 _EARLIER_QUAKE_AGE_S = 0.4
+_LABEL_WINDOW_S = (-0.2, 1.0)
 
 
 def record_case(rng, case):
@@ -28,7 +30,9 @@ def record_case(rng, case):
     rows, qualifying_time, is_due = [], math.inf, False
     end_time, interval_s = case.start_time + rng.choice([5.0, 5.0, 14.0]), rng.uniform(*_INTERVAL_RANGE_S)
     if case.p_times is not None:
-        qualifying_time, is_due = find_qualification(case)
+        p_picks = select_p_picks(case.picks, case.p_times)
+        is_due = find_qualifying_time(case.stations, p_picks) < math.inf
+        qualifying_time = find_qualifying_time(case.stations, p_picks, allows_compact=True)
         end_time = min(
             qualifying_time + (1.7 if is_due and case.family != "weak" else 4.0), case.start_time + 14
         )
@@ -65,7 +69,9 @@ def _count_true_picks(case, context):
         return {"true_count": 0, "true_share": 0}
     picks = context.picks.get_all_observations(context.candidate.rows)
     delays_s = np.array([item.arrival_time - case.p_times[item.node_index] for item in picks])
-    is_true = (delays_s > P_WINDOW_S[0]) & (delays_s < (P_WINDOW_S[1] if case.follows_quake else math.inf))
+    is_true = (delays_s > _LABEL_WINDOW_S[0]) & (
+        delays_s < (_LABEL_WINDOW_S[1] if case.follows_quake else math.inf)
+    )
     return {"true_count": is_true.sum(), "true_share": is_true.mean()}
 
 

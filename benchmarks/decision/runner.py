@@ -1,36 +1,9 @@
-"""Runs one detector on a case, and finds the time from which its alert is due."""
+"""Runs one detector on a case."""
 
 import math
-from bisect import bisect_left
-
-import numpy as np
 
 from quakemesh.seismology.detector import Detector
-from quakemesh.seismology.geometry import LocalProjection
-from quakemesh.seismology.quorum import fits_one_footprint, select_quorum
 from quakemesh.seismology.settings import DEFAULT_SETTINGS
-
-P_WINDOW_S = (-0.2, 1.0)
-_QUORUM_PICK_COUNT_MAX = 40
-
-
-def find_qualification(case):
-    """Return the arrival of the P pick that completes a quorum, and whether P picks exceed a footprint."""
-    first_picks = {}
-    for _, _, item in case.picks:
-        if P_WINDOW_S[0] <= item.arrival_time - case.p_times[item.node_index] <= P_WINDOW_S[1]:
-            first_picks.setdefault(item.node_index, item)
-    picks = sorted(first_picks.values(), key=lambda item: item.arrival_time)[:_QUORUM_PICK_COUNT_MAX]
-    index = bisect_left(
-        range(len(picks)), True, key=lambda last: bool(select_quorum(case.stations, picks[: last + 1]))
-    )
-    if index == len(picks):
-        return math.inf, False
-    nodes = np.array(list(first_picks))
-    projection = LocalProjection.from_positions(case.stations.latitude[nodes], case.stations.longitude[nodes])
-    return picks[index].arrival_time, not fits_one_footprint(
-        *projection.locate_nodes(case.stations, nodes)[:2]
-    )
 
 
 def iterate_evaluations(case, end_time, interval_s, settings=DEFAULT_SETTINGS):

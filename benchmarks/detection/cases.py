@@ -2,7 +2,6 @@
 
 from typing import Annotated, NamedTuple
 
-import numpy as np
 import typer
 
 from benchmarks.detection.common import (
@@ -15,8 +14,8 @@ from benchmarks.detection.common import (
     list_picks,
     map_seeds,
 )
+from benchmarks.qualifying_pick import find_qualifying_time
 from quakemesh.replay.engine import replay_picks
-from quakemesh.seismology.quorum import select_quorum
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.pick_generator.batch import iterate_picks
 from quakemesh.simulation.pick_generator.cases import NOISE_SOURCES, QUAKE_CASES, generate_case
@@ -33,15 +32,6 @@ class Outcome(NamedTuple):
     measurements: list[tuple[float, float, float, float]]
 
 
-def find_qualifying_time(stations, p_picks):
-    observations = []
-    for pick in iterate_picks(p_picks.select_rows(p_picks.arrival_times.argsort())):
-        observations.append(pick.observation)
-        if select_quorum(stations, observations):
-            return pick.observation.arrival_time
-    return np.nan
-
-
 def run_case(name, node_count, layout, has_updates, seed):
     city = build_city(node_count, layout, seed)
     stations, case = StationTable.from_stations(city.stations), generate_case(name, city, seed)
@@ -49,7 +39,8 @@ def run_case(name, node_count, layout, has_updates, seed):
     measurements = [
         (
             alerts[0].issued_time - truth.first_p_time,
-            alerts[0].issued_time - find_qualifying_time(stations, truth.p_picks),
+            alerts[0].issued_time
+            - find_qualifying_time(stations, iterate_picks(truth.p_picks), allows_compact=True),
             compute_error_km(alerts[0].solution, truth.quake),
             compute_error_km(alerts[-1].solution, truth.quake),
         )

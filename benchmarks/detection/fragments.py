@@ -1,7 +1,7 @@
 """The detector alone, with perfect liveness, in small networks and in the fragments that partitions leave.
 
 Each seed is a network whose waveforms go through the picker: one quake, in every third seed with a burst
-around it, and bursts without a quake. The checker's geometry defines the qualifying pick.
+around it, and bursts without a quake.
 """
 
 from collections import defaultdict
@@ -18,9 +18,9 @@ from benchmarks.detection.common import (
     map_seeds,
 )
 from benchmarks.detection.waveform_picks import pick_city, sort_picks
+from benchmarks.qualifying_pick import find_qualifying_time, select_p_picks
 from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
 from quakemesh.seismology.types import StationTable
-from quakemesh.simulation.checker.geometry import Geometry
 from quakemesh.simulation.city import City
 from quakemesh.simulation.noise import draw_burst
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME
@@ -37,7 +37,6 @@ NETWORKS = (
     (400, "district", DISTRICT_SIZE_MAX),
 )
 FRAGMENT_SHARES = (0.03, 0.1, 0.3, 0.5, 0.7)
-P_WINDOW_S = (-0.1, 1.0)
 LATENCY_LIMITS_S = (1.0, 1.3)
 SHAKING_S = 3.2
 BURST_COUNT = 3
@@ -85,29 +84,14 @@ def draw_fragments(trial, seed):
     return fragments
 
 
-def find_qualifying_time(trial, is_live):
-    """Return when a true P pick first completes a quorum that exceeds a noise footprint, or None."""
-    city, p_times = trial.city, compute_p_arrival_times(trial.city, trial.quake)
-    times = {}
-    for pick in trial.quake_picks:
-        node = pick.observation.node_index
-        time = pick.observation.arrival_time - city.clock_offset_s[node]
-        if is_live[node] and P_WINDOW_S[0] <= time - p_times[node] <= P_WINDOW_S[1]:
-            times.setdefault(node, time)
-    geometry, nodes = Geometry(city.stations), sorted(times, key=times.get)
-    for count, node in enumerate(nodes):
-        quorum = geometry.find_quorum(node, nodes[:count])
-        if quorum and geometry.exceeds_noise_footprint(quorum, nodes):
-            return times[node]
-    return None
-
-
 def run_seed(seed):
     """Return the latency in each qualified fragment, and for each fragment which noise alerted."""
     trial, latencies_s, false_alerts = generate_trial(seed), [], []
     stations = StationTable.from_stations(trial.city.stations)
+    p_picks = select_p_picks(trial.quake_picks, compute_p_arrival_times(trial.city, trial.quake))
     for is_live in draw_fragments(trial, seed):
-        if (qualifying_time := find_qualifying_time(trial, is_live)) is not None:
+        live_picks = (pick for pick in p_picks if is_live[pick.observation.node_index])
+        if (qualifying_time := find_qualifying_time(stations, live_picks)) < np.inf:
             districts = list_districts(stations, is_live, trial.district_size_max)
             quake_time, *noise_times = (
                 find_decision_time(stations, districts, picks, is_live)

@@ -11,8 +11,8 @@ import numpy as np
 from benchmarks.decision.evaluate import DEADLINE_S
 from benchmarks.detection.common import FIRST_SEED, format_percentiles, list_picks, map_seeds
 from benchmarks.detection.waveform_picks import sort_picks
+from benchmarks.qualifying_pick import find_qualifying_time
 from quakemesh.seismology.detector import Detector
-from quakemesh.seismology.quorum import fits_one_footprint, select_quorum
 from quakemesh.seismology.types import PICK_AGE_S_MAX, StationTable
 from quakemesh.simulation.city import generate_city_in_area
 from quakemesh.simulation.pick_generator.batch import emit_picks, iterate_picks, merge_batches
@@ -42,19 +42,6 @@ def list_detection_times(stations, picks):
     return times
 
 
-def find_qualifying_time(city, stations, p_picks):
-    """Return when the received P picks first hold a quorum and exceed a footprint, or infinity."""
-    observations = []
-    for pick in p_picks:
-        observations.append(pick.observation)
-        nodes = [item.node_index for item in observations]
-        if select_quorum(stations, observations) and not fits_one_footprint(
-            city.east_km[nodes], city.north_km[nodes]
-        ):
-            return pick.received_time
-    return math.inf
-
-
 def run_seed(seed):
     """Return the false detections of each source, and the quake's latency after its qualifying pick."""
     rng = np.random.default_rng(seed)
@@ -81,7 +68,9 @@ def run_seed(seed):
     }
     truth = generate_quake_picks(rng, city, draw_quake(city, seed, EVENT_TIME), Crust())
     times = [time for time in detect_source(truth.p_picks, truth.later_picks) if time > truth.first_p_time]
-    qualifying_time = find_qualifying_time(city, stations, delay_picks(iterate_picks(truth.p_picks)))
+    qualifying_time = find_qualifying_time(
+        stations, delay_picks(iterate_picks(truth.p_picks)), from_receipt=True
+    )
     latency_s = min(times, default=math.inf) - qualifying_time if qualifying_time < math.inf else None
     return false_counts | {"coda": len(times[1:])}, latency_s
 

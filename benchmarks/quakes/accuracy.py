@@ -8,7 +8,8 @@ import typer
 from msgspec.structs import replace
 
 from benchmarks.detection.common import compute_error_km, format_percentiles, map_seeds
-from benchmarks.quakes.cases import FAMILIES, draw_network, find_qualifying_time, generate_quake_case
+from benchmarks.quakes.cases import FAMILIES, draw_network, generate_quake_case
+from benchmarks.qualifying_pick import find_qualifying_time
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.geometry import compute_distance_km
 
@@ -91,7 +92,7 @@ def score_case(case, alerts, cpu_s):
     quake, versions = truth.quake, select_versions(case, events)
     errors = [measure_errors(alert.solution, quake) for alert in versions]
     early_count = sum(alert.issued_time <= truth.first_p_time + 3 for alert in versions[1:])
-    qualifying_time = find_qualifying_time(stations, truth)
+    qualifying_time = find_qualifying_time(stations, truth.p_picks, allows_compact=True)
     distances_km = compute_distance_km(stations.latitude, stations.longitude, quake.latitude, quake.longitude)
     early_id_count = sum(
         item[0].solution.onset_time < truth.first_p_time + _AFTERSHOCK_DELAY_S for item in events

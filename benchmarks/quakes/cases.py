@@ -14,7 +14,6 @@
 """
 
 import math
-from bisect import bisect_left
 from functools import cache
 
 import numpy as np
@@ -22,7 +21,7 @@ from msgspec.structs import replace
 
 from benchmarks.quakes.records import compute_event_weights, list_events
 from benchmarks.quakes.template_cache import load_template
-from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, select_quorum
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.accelerograms.cases import (
     QuakeCase,
@@ -32,7 +31,7 @@ from quakemesh.simulation.accelerograms.cases import (
     draw_direction,
     locate_recorded_event,
 )
-from quakemesh.simulation.accelerograms.picking import TRANSPORT_DELAY_S, Shaking, pick_shaking, sort_picks
+from quakemesh.simulation.accelerograms.picking import Shaking, pick_shaking, sort_picks
 from quakemesh.simulation.accelerograms.ruptures import draw_impulsive_rupture, draw_rupture
 from quakemesh.simulation.accelerograms.traces import S_MINUS_P_S_PER_KM
 from quakemesh.simulation.city import CLOCK_JITTER_S, SENSOR_GRADE_SHARES, generate_city_in_area
@@ -88,23 +87,6 @@ def build_recorded_case(rng, event, record_indexes, duration_s):
     )
     truth = build_truth(replace(event.quake, origin_time=EVENT_TIME), shaking, picks)
     return QuakeCase(StationTable.from_stations([record.station for record in records]), None, picks, [truth])
-
-
-def find_qualifying_time(stations, truth):
-    """Return when the P pick that completes the first quorum was emitted, or infinity."""
-    observations = [pick.observation for pick in truth.p_picks]
-
-    def has_quorum(index):
-        return select_quorum(stations, observations[: index + 1]) is not None
-
-    end_index = QUORUM_NODE_COUNT
-    while not has_quorum(end_index):
-        if end_index >= len(observations):
-            return math.inf
-        end_index *= 2
-    return (
-        truth.p_picks[bisect_left(range(end_index), True, key=has_quorum)].received_time - TRANSPORT_DELAY_S
-    )
 
 
 @cache

@@ -8,22 +8,21 @@ import math
 from collections import Counter, defaultdict
 
 from benchmarks.detection.common import FIRST_SEED, map_seeds
-from benchmarks.quakes.cases import draw_network, find_qualifying_time, generate_quake_case
+from benchmarks.quakes.cases import draw_network, generate_quake_case
 from benchmarks.quakes.damage import DAMAGE_FAMILIES, DamagedCase, generate_damage_case
 from benchmarks.quakes.faulty_sensors import SENSOR_FAMILIES, generate_sensor_case
 from benchmarks.quakes.foreshocks import FORESHOCK_FAMILIES, generate_foreshock_case
 from benchmarks.quakes.later_waves import LATER_WAVE_FAMILIES, generate_later_wave_case
 from benchmarks.quakes.swarms import SWARM_FAMILIES, generate_swarm_case
+from benchmarks.qualifying_pick import find_qualifying_time, is_p_pick, select_p_picks
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.replay.engine import Replay
-from quakemesh.seismology.quorum import fits_one_footprint
 from quakemesh.warning.state import AlertVersion
 from quakemesh.warning.tables import WarningTable
 
 FAULTS = ("missed", "late", "doubled", "merged", "drifted", "cancelled", "overstated")
-P_WINDOW_S = (-0.15, 1.0)
 LATENCY_S_MAX = 1.3
-"""From the emission of the qualifying pick. The picker and the committee need the rest of promise 3."""
+"""From the qualifying pick. The committee needs the rest of promise 3."""
 
 
 def generate_case(family, node_counts, seed):
@@ -47,26 +46,13 @@ def replay_case(case):
     return list(Replay(case.stations).process_picks(case.picks, liveness))
 
 
-def is_p_pick(truth, pick):
-    return P_WINDOW_S[0] < pick.arrival_time - truth.p_times[pick.node_index] < P_WINDOW_S[1]
-
-
-def find_due_time(case, truth):
-    """Return when the alert for `truth` is due, or infinity if promise 3 does not apply."""
-    picks = [p for p in case.picks if not p.observation.duration_s and is_p_pick(truth, p.observation)]
-    nodes = [pick.observation.node_index for pick in picks]
-    if not nodes or fits_one_footprint(case.city.east_km[nodes], case.city.north_km[nodes]):
-        return math.inf
-    return find_qualifying_time(case.stations, truth._replace(p_picks=picks)) + LATENCY_S_MAX
-
-
 def find_cause(case, alert):
     """Return the index of the quake with the most P picks in the evidence, or else of the latest one."""
 
     def rank_quake(index):
         truth = case.quakes[index]
         is_shaking = [pick.arrival_time > truth.p_times[pick.node_index] - 0.5 for pick in alert.evidence]
-        return sum(is_shaking) >= 3, sum(is_p_pick(truth, pick) for pick in alert.evidence), index
+        return sum(is_shaking) >= 3, sum(is_p_pick(pick, truth.p_times) for pick in alert.evidence), index
 
     return max(range(len(case.quakes)), key=rank_quake)
 
@@ -88,7 +74,10 @@ def list_faults(case, alerts):
         if alert.solution.origin_time > alert.solution.onset_time + 1.0:
             faults.add((index, "drifted"))
     for index, truth in enumerate(case.quakes):
-        due_time, times = find_due_time(case, truth), warning_times[index]
+        due_time = (
+            find_qualifying_time(case.stations, select_p_picks(case.picks, truth.p_times)) + LATENCY_S_MAX
+        )
+        times = warning_times[index]
         if len(times) > 1:
             faults.add((index, "doubled"))
         if due_time < math.inf:

@@ -8,7 +8,6 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.detection.cases import find_qualifying_time
 from benchmarks.detection.common import (
     FIRST_SEED,
     build_city,
@@ -17,9 +16,10 @@ from benchmarks.detection.common import (
     list_picks,
     map_seeds,
 )
+from benchmarks.qualifying_pick import find_qualifying_time
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.types import StationTable
-from quakemesh.simulation.pick_generator.batch import merge_batches
+from quakemesh.simulation.pick_generator.batch import iterate_picks, merge_batches
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME, Case, move_quake
 from quakemesh.simulation.pick_generator.noise import generate_background
 from quakemesh.simulation.pick_generator.quakes import draw_crust, generate_quake_picks
@@ -63,7 +63,9 @@ def run_seed(node_count, layout, delay_s, distance_km, has_updates, seed):
         for item in case.quakes
     )
     issued_time = score.versions[1][0].issued_time if score.versions[1] else math.inf
-    latency_s = issued_time - find_qualifying_time(stations, case.quakes[1].p_picks)
+    latency_s = issued_time - find_qualifying_time(
+        stations, iterate_picks(case.quakes[1].p_picks), allows_compact=True
+    )
     return latency_s, score.extra_event_count, are_located
 
 

@@ -6,10 +6,12 @@ import pytest
 from benchmarks import forged_picks
 from benchmarks.alarms import cases
 from benchmarks.alarms.scoring import replay_case
-from benchmarks.decision.evaluate import DEADLINE_S, UNTIMED_FAMILIES, run_seed
+from benchmarks.decision.evaluate import DEADLINE_S, find_alert_time, run_seed
+from benchmarks.decision.overlaps import generate_case_set
 from benchmarks.detection import cancellation
 from benchmarks.detection.forgery import is_forgery_confirmed
 from benchmarks.quakes import identity
+from benchmarks.qualifying_pick import find_qualifying_time, select_p_picks
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.settings import DEFAULT_SETTINGS
 from quakemesh.simulation.city import generate_city_in_area
@@ -63,8 +65,11 @@ def test_noise_in_a_small_network_is_no_quake(case_set, seed):
 
 @mark_open_fault("a P wave that triggers few sensors resembles noise")
 def test_every_quake_with_a_quorum_is_detected_in_time():
-    for item in run_seed(DEFAULT_SETTINGS, "general", 23668):
-        assert item.is_noise or item.family in UNTIMED_FAMILIES or (item.latency_s or np.inf) <= DEADLINE_S
+    """The quorum fits one noise footprint, and a fifth node picks the P wave 96 km away."""
+    case = next(case for case in generate_case_set("general", "test", 23668) if case.family == "quake")
+    p_picks = select_p_picks(case.picks, case.p_times)
+    due_time = find_qualifying_time(case.stations, p_picks, allows_compact=True) + DEADLINE_S
+    assert find_alert_time(case, DEFAULT_SETTINGS) <= due_time < np.inf
 
 
 def find_dense_alarm_times(monkeypatch, family, seed):

@@ -2,8 +2,9 @@ import numpy as np
 import pytest
 
 from benchmarks.quakes import onsets
-from benchmarks.quakes.cases import draw_network, find_qualifying_time, generate_quake_case
+from benchmarks.quakes.cases import draw_network, generate_quake_case
 from benchmarks.quakes.records import TEST_EVENT_IDS, list_events
+from benchmarks.qualifying_pick import find_qualifying_time
 from quakemesh.simulation.accelerograms.crust import LayeredCrust
 from quakemesh.simulation.accelerograms.ruptures import draw_impulsive_rupture, draw_rupture
 
@@ -27,7 +28,8 @@ def test_case_is_reproducible_and_its_picks_follow_the_p_wave(family):
     (truth,) = case.quakes
     delays_s = [item.arrival_time - truth.p_times[item.node_index] for _, _, item in truth.p_picks]
     assert 0 < np.median(delays_s) < 0.5
-    assert truth.first_p_time < find_qualifying_time(case.stations, truth) < truth.p_times.max() + 1
+    qualifying_time = find_qualifying_time(case.stations, truth.p_picks, allows_compact=True)
+    assert truth.first_p_time < qualifying_time < truth.p_times.max() + 1
     assert generate_quake_case(family, "train", 1, city).picks == case.picks
 
 

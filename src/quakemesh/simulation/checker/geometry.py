@@ -1,6 +1,6 @@
 """The geometry of promise 2. It deliberately shares no code with the detector that it judges."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import product
 
 import numpy as np
@@ -71,6 +71,18 @@ class Geometry:
         """Return `node` and three `candidates` that meet promise 2."""
         neighbors = self.select_neighbors(node, candidates, arrival_times)
         return self._extend_quorum([node], neighbors, arrival_times)
+
+    def completes_quorum(
+        self, node: int, arrived: Sequence[int], arrival_times: ArrivalTimes, neighbors: Iterable[int] | None
+    ) -> bool:
+        """Return whether `node` forms a quorum with three of `arrived`, as a qualifying pick must.
+
+        Unless `neighbors` is None, the quorum must exceed a noise footprint together with them.
+        """
+        quorum = self.find_quorum(node, arrived, arrival_times)
+        return quorum is not None and (
+            neighbors is None or self.exceeds_noise_footprint(quorum, list(neighbors))
+        )
 
     def has_quorum(self, nodes: Sequence[int], arrival_times: ArrivalTimes = None) -> bool:
         return any(self.find_quorum(node, nodes[:count], arrival_times) for count, node in enumerate(nodes))

@@ -32,7 +32,7 @@ EXPECTED_DISTANCE_KM_MAX = 50.0
 # Such a quake shakes a node with about 0.3 m/s² or more, within this time of its P wave.
 _STRONG_MAGNITUDE_MIN, _STRONG_DISTANCE_KM_MAX, _STRONG_SHAKING_DELAY_S_MAX = 5.0, 20.0, 10.0
 # A pick within these offsets from the true P arrival at its node is a true P pick.
-_P_WINDOW_S = (-0.1, 1.0)
+P_WINDOW_S = (-0.1, 1.0)
 # A quake explains the picks from this offset from its P arrival to this offset from its S arrival.
 _SHAKING_WINDOW_S = (-0.5, 2.0)
 _P_TO_S_SPEED_RATIO = 1.8
@@ -137,7 +137,7 @@ class GroundTruth:
         pick_times = {
             node: observed.true_arrival_time
             for node, time in enumerate(quake.p_arrival_times)
-            if (observed := self.find_pick(node, time + _P_WINDOW_S[0], _get_shaking_end_time(quake, time)))
+            if (observed := self.find_pick(node, time + P_WINDOW_S[0], _get_shaking_end_time(quake, time)))
         }
         return [item for item in self._qualify_sides(pick_times) if item not in truth.qualifications]
 
@@ -191,7 +191,7 @@ class GroundTruth:
         p_picks = {
             node: observed
             for node, time in enumerate(quake.p_arrival_times)
-            if (observed := self.find_pick(node, time + _P_WINDOW_S[0], time + _P_WINDOW_S[1]))
+            if (observed := self.find_pick(node, time + P_WINDOW_S[0], time + P_WINDOW_S[1]))
         }
         pick_times = {node: observed.true_arrival_time for node, observed in p_picks.items()}
         qualifications = list(self._qualify_sides(pick_times))
@@ -271,10 +271,9 @@ class GroundTruth:
             if side not in side_nodes:
                 side_nodes |= self._group_by_side(nodes, time, deadline)
             arrived = side_nodes[side][: bisect_right(side_nodes[side], time, key=arrival_times.__getitem__)]
-            quorum = self.geometry.find_quorum(node, list(filter(is_reachable, arrived)), arrival_times)
-            if quorum is not None and (
-                allows_compact
-                or self.geometry.exceeds_noise_footprint(quorum, list(filter(is_reachable, side_nodes[side])))
+            neighbors = None if allows_compact else filter(is_reachable, side_nodes[side])
+            if self.geometry.completes_quorum(
+                node, list(filter(is_reachable, arrived)), arrival_times, neighbors
             ):
                 qualified_sides.add(side)
                 yield Qualification(side, node, time, stable_s)
@@ -347,6 +346,6 @@ class GroundTruth:
                 for truth in self.quakes
                 if count_picks(truth, _SHAKING_WINDOW_S, _P_TO_S_SPEED_RATIO) >= _SHAKEN_EVIDENCE_COUNT_MIN
             ),
-            key=lambda truth: (count_picks(truth, _P_WINDOW_S), truth.first_p_time),
+            key=lambda truth: (count_picks(truth, P_WINDOW_S), truth.first_p_time),
             default=None,
         )
