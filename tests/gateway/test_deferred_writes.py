@@ -97,6 +97,15 @@ def test_pages_that_are_not_alarmed_get_the_notice_within_5_s_and_not_at_one_tim
     assert len({time for writes in gateway.writes.values() for time, revisions in writes if revisions}) > 10
 
 
+def test_backup_whose_page_has_lost_its_first_stream_unnoticed_gets_a_live_notice(gateway):
+    for index in range(20):
+        gateway.add_page(index, 1 + 0.05 * index, is_backup=True, first_url="north")
+    gateway.run_for(11)
+    gateway.send_version(magnitude=3.0)
+    gateway.run_for(15.1)
+    assert all(gateway.list_revisions(index) == [1] for index in range(20))
+
+
 @pytest.mark.parametrize(
     "fields", [{"status": "cancelled"}, {"status": "merged"}, {"linked_event_ids": ("b",)}]
 )

@@ -22,7 +22,8 @@ from quakemesh.simulation.cluster import page_streams
 from quakemesh.simulation.cluster.gateway_choice import Gateway, GatewayChoice
 from support.gateway.domains import start_domains
 from support.gateway.network import LATITUDE, LONGITUDE, open_stream
-from support.waiting import cancel_task, wait_until
+from support.ports import find_free_port
+from support.waiting import TIMEOUT_S, cancel_task, wait_until
 from tests.gateway.test_fanout import Harness
 
 
@@ -160,7 +161,6 @@ def test_no_sequence_of_failures_and_returns_puts_both_streams_into_one_domain()
             assert choice.current[0].domain != choice.current[1].domain
 
 
-@pytest.mark.xfail(strict=True, reason="a page tries a gateway that has failed only after all others")
 def test_page_that_full_gateways_refuse_soon_tries_its_restarted_one():
     choice, attempts = create_choices((8, 8, 8, 7), 1)[2][0], []
     restarted = choice.current[0]
@@ -169,6 +169,33 @@ def test_page_that_full_gateways_refuse_soon_tries_its_restarted_one():
         attempts.append(choice.find_alternative(0))
         choice.current[0] = attempts[-1]
     assert restarted in attempts
+
+
+async def test_full_gateway_closes_only_a_redundant_backup_and_only_for_a_page_without_a_stream(
+    start_gateway, exit_stack
+):
+    async def request_stream(query):
+        request = aiohttp.request("GET", f"{gateway.url}/v1/alerts?{query}")
+        return await exit_stack.enter_async_context(request)
+
+    live, dead = await start_gateway(), await start_gateway()
+    port = find_free_port()
+    urls = {"live": live.url, "dead": dead.url, "own": f"http://127.0.0.1:{port}"}
+    domains = tuple(DomainConfig(name, (url,)) for name, url in urls.items())
+    page = PageConfig(domain=domains, gateway_url=urls["own"])
+    gateway = await start_gateway(port=port, page=page, worker_connection_count_max=3)
+    await dead.stop()
+    await wait_for_down_urls(gateway, [dead])
+    promoted, unlabelled, redundant = [
+        await request_stream(f"backup=true&first_url={url}") for url in (dead.url, "", live.url)
+    ]
+    assert [(await request_stream(query)).status for query in ("backup=true", "spare=true")] == [503, 503]
+    for query, evicted in (("spare=false", redundant), ("", unlabelled)):
+        assert (await request_stream(query)).status == 200
+        async with asyncio.timeout(TIMEOUT_S):
+            await evicted.read()
+    assert (await request_stream("spare=false")).status == 503
+    assert (await read_health(gateway))["stream_count"] == 3 and not promoted.content.is_eof()
 
 
 def test_backups_of_a_live_partner_begin_where_that_one_ends():
@@ -256,7 +283,7 @@ async def test_simulated_page_puts_its_reconnection_off_until_both_streams_are_l
     first = streams._streams[0]
     await gateways[0].stop()
     await wait_until(lambda: streams.open_count == 1)
-    assert first.lost_connection is not None and first.due_time > time.time() + 3000
+    assert first.is_postponed and first.due_time > time.time() + 3000
     await gateways[1].stop()
     await wait_until(lambda: streams.open_count == 2 and set(first.page.choice.current) == set(ranking[2:]))
 

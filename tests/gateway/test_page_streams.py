@@ -48,7 +48,7 @@ RUN_CHOICES = """async (cases) => {
       choice.recordFailure(choice.current[index]);
       choice.current[index] = choice.findAlternative(index) ?? choice.current[index];
       const urls = choice.current.map(({ url }) => url);
-      return [urls, choice.findPreferred(index).url, choice.formatRole(index)];
+      return [urls, choice.findPreferred(index).url, choice.formatRole(index), choice.isSpare(index, false)];
     });
   });
 }"""
@@ -63,7 +63,7 @@ CREATE_SILENT_STREAMS = """async () => {
   const sources = (window.sources = []);
   Math.random = () => 0.5;
   window.EventSource = class extends EventTarget {
-    constructor() { super(); sources.push(this); }
+    constructor(url) { super(); this.url = url; sources.push(this); }
     close() { this.isClosed = true; }
   };
   const choice = new GatewayChoice(["a", "b"].map((url) => ({ url, domain: url })));
@@ -145,7 +145,8 @@ async def test_simulated_pages_choose_as_the_page_does(page, gateway):
             choice.record_failure(choice.current[index])
             choice.current[index] = choice.find_alternative(index) or choice.current[index]
             urls = [item.address for item in choice.current]
-            results.append([urls, choice.find_preferred(index).address, choice.format_role(index)])
+            preferred = choice.find_preferred(index).address
+            results.append([urls, preferred, choice.format_role(index), choice.is_spare(index, False)])
         cases.append([[[item.url, item.domain, list(item.partners)] for item in ranking], steps])
         expected.append(results)
     await page.goto(gateway.url)
@@ -169,6 +170,23 @@ async def test_reconnection_is_postponed_only_while_the_other_stream_delivers(
     for duration_ms, expected_count in zip([500, 4400, 13_000], expected_counts, strict=False):
         await page.clock.run_for(duration_ms)
         assert await page.evaluate("sources.length") == expected_count
+
+
+async def test_refused_page_backs_off_while_it_has_a_stream_and_claims_one_when_it_has_none(
+    page, silent_streams
+):
+    async def fail_source(index, duration_ms):
+        """Return the `spare` parameters of the connections that follow within `duration_ms`."""
+        count = await page.evaluate("sources.length")
+        await page.evaluate("(index) => sources.at(index).dispatchEvent(new Event('error'))", index)
+        await page.clock.run_for(duration_ms)
+        urls = await page.evaluate("sources.map(({ url }) => url)")
+        return [URL(url).query["spare"] for url in urls[count:]]
+
+    assert await fail_source(0, 17_500) == ["true"]
+    assert await fail_source(-1, 1100) == ["true"]
+    assert await fail_source(-1, 4000) == []
+    assert await fail_source(1, 300) == ["false", "false"]
 
 
 async def test_backup_outlasts_its_longer_heartbeat_interval_but_keeps_no_page_ready(page, silent_streams):

@@ -38,6 +38,8 @@ FULL_DELAY_STREAM_COUNT = 10_000
 NOTICE_DELAYS_S = (2.0, 4.5)
 """From an event's first version. Most alarms of a large quake precede the notice, and so replace it."""
 REFRESH_DELAYS_S = (0.7 * HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_S)
+BACKUP_NOTICE_DELAYS_S = (HEARTBEAT_INTERVAL_S / 2, 1.5 * HEARTBEAT_INTERVAL_S)
+"""For the backup of a partner that is up, whose page may have lost that stream. It precedes the expiry."""
 _PROMOTION_DELAYS_S = (0.0, HEARTBEAT_INTERVAL_S / 2)
 _IDLE_S_MIN = 0.1
 """Heartbeats are written in groups, since a wake-up costs as much as 20 writes."""
@@ -96,7 +98,7 @@ class Fanout:
         """None is empty, and each has its most urgent write last."""
         self._background_queue: dict[tuple[Batch, EncodeFrame], None] = {}
         self._heartbeats = HeartbeatSchedule()
-        self._down_urls: frozenset[str] = frozenset()
+        self.down_urls: frozenset[str] = frozenset()
         self._has_work = asyncio.Event()
         self._has_no_alarm = asyncio.Event()
         self._has_no_alarm.set()
@@ -175,7 +177,7 @@ class Fanout:
 
     def set_down_urls(self, urls: frozenset[str]) -> None:
         """Serve the backups of streams to `urls` as first streams."""
-        new_urls, self._down_urls, now = urls - self._down_urls, urls, get_uptime_s()
+        new_urls, self.down_urls, now = urls - self.down_urls, urls, get_uptime_s()
         for batch in self._list_batches():
             if batch.audience.first_url in new_urls:
                 self._heartbeats.advance_batch(batch, now, self._scale_delays(_PROMOTION_DELAYS_S))
@@ -237,12 +239,14 @@ class Fanout:
         queue = []
         for batch, previous in event.outdated.items():
             audience = batch.audience
-            is_backup = audience.is_backup and audience.first_url not in self._down_urls
+            is_backup = audience.is_backup and audience.first_url not in self.down_urls
             if (priority := ranking.rank_write(audience, previous, is_backup)).urgency < Urgency.DEFERRED:
                 queue.append((priority, batch))
             elif self._needs_refresh(audience):
                 delays_s = REFRESH_DELAYS_S if previous or is_backup else NOTICE_DELAYS_S
                 self._heartbeats.advance_batch(batch, now, self._scale_delays(delays_s))
+            elif previous is None and event.newest.version.is_live(now):
+                self._heartbeats.advance_batch(batch, now, BACKUP_NOTICE_DELAYS_S)
         self._queues.pop(event, None)
         if queue:
             self._queues[event] = sorted(queue, key=lambda item: item[0])[::-1]
@@ -258,16 +262,17 @@ class Fanout:
         (self._has_no_alarm.clear if has_alarm else self._has_no_alarm.set)()
 
     def _needs_refresh(self, audience: Audience) -> bool:
-        """A backup needs no live deferred version while the gateway of its first stream delivers."""
-        return audience.first_url is None or audience.first_url in self._down_urls
+        """A backup needs no revised estimate while the gateway of its first stream delivers."""
+        return audience.first_url is None or audience.first_url in self.down_urls
 
     def _take_deferred_frames(self, batch: Batch, now: float) -> bytes:
-        """Every stream gets an event's last version, at the latest when that has expired."""
+        """Every stream gets one live version of an event, and the last one once that has expired."""
         needs_refresh = self._needs_refresh(batch.audience)
         return b"".join(
             event.take_frames(batch, now)
             for event in self._events.values()
-            if batch in event.outdated and (needs_refresh or not event.newest.version.is_live(now))
+            if batch in event.outdated
+            and (needs_refresh or event.outdated[batch] is None or not event.newest.version.is_live(now))
         )
 
     def _find_open_batch(self, audience: Audience) -> Batch:

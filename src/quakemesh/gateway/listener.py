@@ -11,9 +11,10 @@ import re
 import socket
 import ssl
 import time
+from collections import defaultdict
 from collections.abc import Callable, Container
 from http import HTTPStatus
-from typing import cast, get_args
+from typing import NamedTuple, cast, get_args
 from urllib.parse import parse_qsl
 
 from quakemesh.gateway.api import ALERTS_PATH, Area, StreamFormat
@@ -40,7 +41,14 @@ _STREAM_HEAD = (
 )
 
 
-def parse_stream_query(query: str, partner_urls: Container[str]) -> tuple[Audience, Replay]:
+class StreamRequest(NamedTuple):
+    audience: Audience
+    replay: Replay
+    is_spare: bool
+    """The subscriber has another stream, so a full worker closes no backup for this one."""
+
+
+def parse_stream_query(query: str, partner_urls: Container[str]) -> StreamRequest:
     """A ValueError's message is for the client."""
     parameters = dict(parse_qsl(query))
     stream_format = parameters.get("format", "json")
@@ -55,7 +63,9 @@ def parse_stream_query(query: str, partner_urls: Container[str]) -> tuple[Audien
     audience = Audience(area, cast(StreamFormat, stream_format), is_backup, is_relay, threshold)
     if is_backup and (url := parameters.get("first_url", "")) in partner_urls:
         audience = audience._replace(first_url=url)
-    return audience, Replay(float(since or math.inf), frozenset(parameters.get("known", "").split(".")))
+    replay = Replay(float(since or math.inf), frozenset(parameters.get("known", "").split(".")))
+    is_spare = _parse_flag("spare", parameters["spare"]) if "spare" in parameters else is_backup
+    return StreamRequest(audience, replay, is_spare)
 
 
 def _parse_intensity(text: str) -> float:
@@ -99,7 +109,22 @@ class Listener:
         self.tls_buffers = TlsBuffers()
         self.partner_urls = partner_urls
         self.streams: set[Connection] = set()
+        self.backups: defaultdict[str | None, set[Connection]] = defaultdict(set)
+        """By `Audience.first_url`."""
         self.request_deadlines: dict[Connection, float] = {}
+
+    def evict_backup(self) -> bool:
+        """Close a backup, and return whether there was one.
+
+        That of a partner that is up is chosen first. That of one that is down is its page's only stream.
+        """
+        urls = [url for url, items in self.backups.items() if items and url not in self.fanout.down_urls]
+        if not urls:
+            return False
+        connection = self.backups[max(urls, key=lambda url: (url is not None, len(self.backups[url])))].pop()
+        self.streams.remove(connection)
+        connection.transport.abort()
+        return True
 
     def abort_overdue_requests(self) -> None:
         now = time.monotonic()
@@ -148,6 +173,7 @@ class Connection(asyncio.Protocol):
         self._listener.request_deadlines.pop(self, None)
         self._listener.streams.discard(self)
         if self._subscriber is not None:
+            self._listener.backups[self._subscriber.audience.first_url].discard(self)
             self._listener.fanout.remove_subscriber(self._subscriber)
             self._subscriber = None
         elif self._http_protocol is not None:
@@ -196,16 +222,18 @@ class Connection(asyncio.Protocol):
 
     def _start_stream(self, query: str) -> None:
         listener = self._listener
-        if len(listener.streams) >= listener.stream_count_max:
-            self._reject_request(HTTPStatus.SERVICE_UNAVAILABLE, "the gateway is at its connection limit")
-            return
         try:
-            audience, replay = parse_stream_query(query, listener.partner_urls)
+            audience, replay, is_spare = parse_stream_query(query, listener.partner_urls)
         except ValueError as error:
             self._reject_request(HTTPStatus.BAD_REQUEST, str(error))
             return
+        if len(listener.streams) >= listener.stream_count_max and (is_spare or not listener.evict_backup()):
+            self._reject_request(HTTPStatus.SERVICE_UNAVAILABLE, "the gateway is at its connection limit")
+            return
         del listener.request_deadlines[self]
         listener.streams.add(self)
+        if audience.is_backup:
+            listener.backups[audience.first_url].add(self)
         stream_socket = self.transport.get_extra_info("socket")
         stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
         # The event loop closes the socket only after `connection_lost`, so the descriptor cannot be reused.

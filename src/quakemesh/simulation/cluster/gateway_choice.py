@@ -7,6 +7,8 @@ from urllib.parse import quote
 
 from quakemesh.protocol.roster import Address
 
+_RETURN_FAILURE_COUNT = 3
+
 
 class Gateway(NamedTuple):
     address: Address
@@ -19,15 +21,19 @@ class Gateway(NamedTuple):
 class GatewayChoice:
     """`ranking` is the page's order of preference. `current` has the gateway of each stream."""
 
-    __slots__ = ("_failed", "_has_domains", "_order", "_ranking", "current")
+    __slots__ = ("_failed", "_has_domains", "_order", "_ranking", "current", "failure_counts")
 
     def __init__(self, ranking: Sequence[Gateway]) -> None:
         self._ranking = self._order = ranking
         self._failed: frozenset[Gateway] = frozenset()
         self._has_domains = any(gateway.domain != ranking[0].domain for gateway in ranking)
-        self.current = [ranking[0]]
+        self.current, self.failure_counts = [ranking[0]], [0, 0]
         if len(ranking) > 1:
             self.current.append(self.find_preferred(1))
+
+    @property
+    def is_first_down(self) -> bool:
+        return self.failure_counts[0] > 1
 
     def is_allowed(self, index: int, gateway: Gateway) -> bool:
         if len(self._ranking) == 1:
@@ -41,6 +47,10 @@ class GatewayChoice:
         return (index and self._find_partner(index, itertools.chain([first], allowed))) or first
 
     def find_alternative(self, index: int) -> Gateway | None:
+        count = self.failure_counts[index]
+        is_return_due = count > 0 and count % _RETURN_FAILURE_COUNT == 0
+        if is_return_due and (preferred := self.find_preferred(index)) != self.current[index]:
+            return preferred
         others = [
             item for item in self._order if item != self.current[index] and self.is_allowed(index, item)
         ]
@@ -55,7 +65,12 @@ class GatewayChoice:
 
     def record_failure(self, failed: Gateway) -> None:
         self._failed |= {failed}
+        if failed in self.current:
+            self.failure_counts[self.current.index(failed)] += 1
         self._order = sorted(self._order, key=lambda item: (item == failed, item.domain == failed.domain))
+
+    def is_spare(self, index: int, has_other_stream: bool) -> bool:
+        return has_other_stream or (index == 1 and not self.is_first_down)
 
     def format_role(self, index: int) -> str:
         _, domain, url, _ = self.current[0]

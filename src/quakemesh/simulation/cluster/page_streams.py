@@ -36,6 +36,7 @@ _CONNECT_TIMEOUT_S = 15.0
 _SILENCE_TIMEOUT_S, _BACKUP_EXTRA_INTERVAL_S = 25.0, 20.0
 _RETRY_DELAY_S_MIN, _RETRY_DELAY_S_MAX = 0.5, 8.0
 _STANDBY_DELAY_S_MIN, _STANDBY_DELAY_S_MAX = 5.0, 30.0
+_SPARE_RETRY_FACTOR, _SPARE_RETRY_DELAY_S_MAX = 4, 120.0
 _PROBE_DELAY_S_MIN, _PROBE_DELAY_S_MAX = 4.0, 60.0
 _REPLACEMENT_TIMEOUT_S = 8.0
 _DRAIN_RETRY_DELAY_S = 1.0
@@ -58,15 +59,27 @@ class _Stream:
     page: _Page
     index: int
     connection: PageConnection | None = None
-    has_failed: bool = False
-    """Until then, a stream without a connection only waits for its turn to connect, as no real page does."""
-    lost_connection: PageConnection | None = None
-    """While the page relies on its other stream. It is closed later, as real pages share no core."""
+    is_postponed: bool = False
+    """The page relies on its other stream until this one has connected, which it tries at `due_time`."""
     role: str = ""
     status: Status | None = None
     due_time: float = math.inf
     leave_delay_s: float = 0.0
     task: asyncio.Task[None] | None = None
+
+    @property
+    def sibling(self) -> "_Stream":
+        """The stream itself if the page has only one."""
+        return self.page.streams[self.index - 1]
+
+    @property
+    def is_sibling_delivering(self) -> bool:
+        connection = self.sibling.connection
+        return self.sibling is not self and connection is not None and connection.status.can_warn
+
+    @property
+    def is_spare(self) -> bool:
+        return self.page.choice.is_spare(self.index, self.is_sibling_delivering)
 
 
 class PageStreams:
@@ -76,7 +89,7 @@ class PageStreams:
         self.open_count = 0
         self._query = query
         self._tls_context = create_tls_context() if uses_tls else None
-        # Retries of a dead gateway's first streams must not hold up the backup streams.
+        # Real pages do not wait for each other, so spare streams must not hold up a page that has none.
         self._connect_limits = [asyncio.Semaphore(_CONCURRENT_CONNECT_COUNT) for _ in range(2)]
         self._reads: Reads = deque()
         self._streams: list[_Stream] = []
@@ -119,12 +132,12 @@ class PageStreams:
     def _run_timers(self, streams: list[_Stream], now: float) -> None:
         for stream in streams:
             if (connection := stream.connection) is None:
-                if stream.lost_connection is not None and now >= stream.due_time:
+                if stream.is_postponed and now >= stream.due_time:
                     self._reconnect_stream(stream)
                 continue
             extra_interval_s = _BACKUP_EXTRA_INTERVAL_S if "first_url" in stream.role else 0.0
             if now > connection.read_time + _SILENCE_TIMEOUT_S + extra_interval_s:
-                self._reconnect_stream(stream)
+                self._handle_loss(stream, may_postpone=False)
             elif connection.status != stream.status:
                 self._cancel_task(stream)
                 self._schedule_maintenance(stream, connection.status)
@@ -152,9 +165,7 @@ class PageStreams:
 
     def _review_connection(self, stream: _Stream, status: Status) -> None:
         choice, index = stream.page.choice, stream.index
-        first = stream.page.streams[0]
-        is_first_down = first.has_failed and first.connection is None and first.lost_connection is None
-        role = "" if is_first_down else choice.format_role(index)
+        role = "" if choice.is_first_down else choice.format_role(index)
         gateway = (
             choice.find_preferred(index) if random.random() < _RETURN_PROBABILITY else choice.current[index]
         )
@@ -188,21 +199,21 @@ class PageStreams:
             )
             return not is_worse and stream.page.choice.is_allowed(stream.index, gateway)
 
-        if not await self._open_connection(stream, gateway, role, _REPLACEMENT_TIMEOUT_S, is_acceptable):
+        is_open = await self._open_connection(stream, gateway, role, _REPLACEMENT_TIMEOUT_S, is_acceptable)
+        if not is_open and gateway not in stream.page.choice.current:
             stream.page.choice.record_failure(gateway)
 
     async def _connect_stream(self, stream: _Stream, has_failed: bool) -> None:
         choice, index, retry_delay_s = stream.page.choice, stream.index, _RETRY_DELAY_S_MIN
         while True:
             if has_failed:
-                stream.has_failed = True
                 choice.record_failure(choice.current[index])
                 choice.current[index] = choice.find_alternative(index) or choice.current[index]
                 await asyncio.sleep(retry_delay_s * random.uniform(0.1, 1.0))
                 retry_delay_s = min(2 * retry_delay_s, _RETRY_DELAY_S_MAX)
             if await self._open_connection(
                 stream, choice.current[index], choice.format_role(index), _CONNECT_TIMEOUT_S
-            ):
+            ) or self._postpone_connection(stream):
                 return
             has_failed = True
 
@@ -218,7 +229,8 @@ class PageStreams:
         page = stream.page
         path = "{}?{}&area={},{}{}".format(ALERTS_PATH, self._query, *page.area.center, role)
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            async with self._connect_limits[stream.index], asyncio.timeout(timeout_s):
+            async with self._connect_limits[stream.is_spare], asyncio.timeout(timeout_s):
+                path += f"&spare={str(stream.is_spare).lower()}"
                 connection = PageConnection(self._tls_context, self._reads, page.create_handler())
                 stack.callback(connection.close)
                 response = await connection.send_request(
@@ -228,27 +240,38 @@ class PageStreams:
                 stack.pop_all()
                 self._close_stream(stream)
                 stream.connection, stream.role, page.choice.current[stream.index] = connection, role, gateway
+                stream.is_postponed, page.choice.failure_counts[stream.index] = False, 0
                 self.open_count += 1
-                connection.start_reading(response, lambda: self._handle_loss(stream))
+                connection.start_reading(response, lambda: self._handle_loss(stream, may_postpone=True))
                 self._schedule_maintenance(stream, connection.status)
                 return True
         return False
 
-    def _handle_loss(self, stream: _Stream) -> None:
-        other = stream.page.streams[stream.index - 1]
-        has_standby = other is not stream and other.connection and other.connection.status.can_warn
-        if not has_standby or stream.page.choice.current[0].domain is None:
-            return self._reconnect_stream(stream)
-        self._cancel_task(stream)
-        stream.connection, stream.lost_connection = None, stream.connection
-        stream.due_time = time.time() + random.uniform(_STANDBY_DELAY_S_MIN, _STANDBY_DELAY_S_MAX)
-        self.open_count -= 1
-
-    def _reconnect_stream(self, stream: _Stream) -> None:
-        if (other := stream.page.streams[stream.index - 1]).lost_connection is not None:
-            other.due_time = 0.0
+    def _handle_loss(self, stream: _Stream, may_postpone: bool) -> None:
         self._close_stream(stream)
         self._cancel_task(stream)
+        if not (may_postpone and self._postpone_connection(stream)):
+            self._reconnect_stream(stream)
+        if stream.sibling.is_postponed and stream.sibling is not stream:
+            stream.sibling.is_postponed = False
+            self._reconnect_stream(stream.sibling)
+
+    def _postpone_connection(self, stream: _Stream) -> bool:
+        """Return False if the page cannot rely on its other stream. The failure is recorded at `due_time`."""
+        choice = stream.page.choice
+        stream.is_postponed = stream.is_sibling_delivering and choice.current[0].domain is not None
+        if stream.is_postponed:
+            delays_s = _STANDBY_DELAY_S_MIN, _STANDBY_DELAY_S_MAX
+            if attempt_count := choice.failure_counts[stream.index]:
+                factor = _SPARE_RETRY_FACTOR**attempt_count
+                delay_s = _RETRY_DELAY_S_MIN * min(factor, _SPARE_RETRY_DELAY_S_MAX / _RETRY_DELAY_S_MIN)
+                delays_s = delay_s / 10, delay_s
+            stream.due_time = time.time() + random.uniform(*delays_s)
+        return stream.is_postponed
+
+    def _reconnect_stream(self, stream: _Stream) -> None:
+        self._cancel_task(stream)
+        stream.due_time = math.inf
         stream.task = self._tasks.create_task(self._connect_stream(stream, has_failed=True))
 
     def _cancel_task(self, stream: _Stream) -> None:
@@ -256,9 +279,6 @@ class PageStreams:
             stream.task.cancel()
 
     def _close_stream(self, stream: _Stream) -> None:
-        if stream.lost_connection is not None:
-            stream.lost_connection.close()
-            stream.lost_connection = None
         if stream.connection is not None:
             stream.connection.close()
             stream.connection = None

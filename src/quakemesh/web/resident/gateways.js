@@ -2,6 +2,8 @@
 
 // As in `gateway/partners.py`.
 const PARTNER_OFFSETS = [0.13, 0.38, 0.71];
+// After this many failures in a row, a stream tries its preferred gateway again, which is empty if it has restarted.
+const RETURN_FAILURE_COUNT = 3;
 
 /** Return the URLs of the gateways that watch number `index` of `siblings`, and so should hold its pages' backups. */
 function listPartners(domains, siblings, index) {
@@ -33,6 +35,8 @@ export function rankGateways(settings, ownUrl) {
 export class GatewayChoice {
   /** By stream, the gateway that it holds or is trying. */
   current;
+  /** By stream, the failures since it last got an answer. The loss of its connection is the first. */
+  failureCounts = [0, 0];
   #ranking;
   /** The ranking, with the gateways that failed last at its end. */
   #order;
@@ -44,6 +48,11 @@ export class GatewayChoice {
     this.#hasDomains = ranking.some(({ domain }) => domain !== ranking[0].domain);
     this.current = [ranking[0]];
     if (ranking.length > 1) this.current.push(this.findPreferred(1));
+  }
+
+  /** Whether stream 0 has failed to connect again, and not only lost its connection. */
+  get isFirstDown() {
+    return this.failureCounts[0] > 1;
   }
 
   isAllowed(index, gateway) {
@@ -58,6 +67,9 @@ export class GatewayChoice {
 
   /** Return another gateway than the stream's own, or undefined. */
   findAlternative(index) {
+    const count = this.failureCounts[index];
+    const preferred = count > 0 && count % RETURN_FAILURE_COUNT === 0 && this.findPreferred(index);
+    if (preferred && preferred !== this.current[index]) return preferred;
     const others = this.#order.filter((gateway) => gateway !== this.current[index] && this.isAllowed(index, gateway));
     return this.#findPartner(index, others.filter((gateway) => !this.#failed.has(gateway))) ?? others[0];
   }
@@ -71,8 +83,14 @@ export class GatewayChoice {
   /** The rest of its domain may have failed too. */
   recordFailure(failed) {
     this.#failed.add(failed);
+    if (this.current.includes(failed)) this.failureCounts[this.current.indexOf(failed)]++;
     const getRank = (gateway) => (gateway === failed ? 2 : Number(gateway.domain === failed.domain));
     this.#order = [...this.#order].sort((a, b) => getRank(a) - getRank(b));
+  }
+
+  /** Return whether a full gateway may refuse the stream. Otherwise it closes another page's backup. */
+  isSpare(index, hasOtherStream) {
+    return hasOtherStream || (index === 1 && !this.isFirstDown);
   }
 
   /** Return the parameters that tell a gateway when to serve the stream. */

@@ -16,6 +16,9 @@ const RETRY_DELAY_MS_MAX = 8000;
 // All pages of a dead gateway lose it at once, maybe to the quake itself. Their handshakes would delay its alarm.
 const STANDBY_DELAY_MS_MIN = 5000;
 const STANDBY_DELAY_MS_MAX = 30_000;
+// Each refusal costs a full gateway a handshake, so a page that has a stream must leave the time to those that have none.
+const SPARE_RETRY_FACTOR = 4;
+const SPARE_RETRY_DELAY_MS_MAX = 120_000;
 // The wait doubles, because all pages ask at once when the whole network cannot warn.
 const PROBE_DELAY_MS_MIN = 4000;
 const PROBE_DELAY_MS_MAX = 60_000;
@@ -64,6 +67,10 @@ export class GatewayStream {
     return this.#choice.current[this.#index];
   }
 
+  get #isSiblingDelivering() {
+    return Boolean(this.sibling?.isStandingBy() && this.sibling.heartbeat.can_warn);
+  }
+
   get #extraIntervalS() {
     return this.#role.includes("first_url") ? BACKUP_EXTRA_INTERVAL_S : 0;
   }
@@ -92,30 +99,36 @@ export class GatewayStream {
     if (!mayConnect()) return this.scheduleReconnect();
     const role = this.#choice.formatRole(this.#index);
     this.#adoptSource(this.#openSource(this.#gateway, role), role);
-    this.#setTimer(() => this.scheduleReconnect(), CONNECT_TIMEOUT_MS);
+    this.#setTimer(() => this.scheduleReconnect(true), CONNECT_TIMEOUT_MS);
   }
 
   // EventSource's own reconnection has no jitter, and gives up after a 503.
   scheduleReconnect(mayPostpone = false) {
     const { sibling } = this;
-    const hasStandby = this.#gateway.domain !== null && sibling?.isStandingBy() && sibling.heartbeat.can_warn;
-    this.#isPostponed = Boolean(mayPostpone && hasStandby);
+    this.#isPostponed = mayPostpone && this.#gateway.domain !== null && this.#isSiblingDelivering;
     if (sibling?.#isPostponed) sibling.#setTimer(() => sibling.connect(), RETRY_DELAY_MS_MIN * Math.random());
     this.#closeSources();
     this.hasFailed = true;
     this.#choice.recordFailure(this.#gateway);
     this.#choice.current[this.#index] = this.#choice.findAlternative(this.#index) ?? this.#gateway;
-    const [minMs, maxMs] = this.#isPostponed ? [STANDBY_DELAY_MS_MIN, STANDBY_DELAY_MS_MAX] : [this.#retryDelayMs / 10, this.#retryDelayMs];
+    const [minMs, maxMs] = this.#isPostponed ? this.#computeStandbyDelaysMs() : [this.#retryDelayMs / 10, this.#retryDelayMs];
     this.#setTimer(() => this.connect(), minMs + (maxMs - minMs) * Math.random());
-    this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, RETRY_DELAY_MS_MAX);
+    this.#retryDelayMs = this.#isPostponed ? RETRY_DELAY_MS_MIN : Math.min(2 * this.#retryDelayMs, RETRY_DELAY_MS_MAX);
     this.#handlers.onStatus();
+  }
+
+  #computeStandbyDelaysMs() {
+    const attemptCount = this.#choice.failureCounts[this.#index] - 1;
+    const maxMs = Math.min(RETRY_DELAY_MS_MIN * SPARE_RETRY_FACTOR ** attemptCount, SPARE_RETRY_DELAY_MS_MAX);
+    return attemptCount === 0 ? [STANDBY_DELAY_MS_MIN, STANDBY_DELAY_MS_MAX] : [maxMs / 10, maxMs];
   }
 
   #openSource(gateway, role) {
     const position = this.#handlers.getPosition();
     const known = this.#handlers.listKnownAlerts().slice(0, KNOWN_VERSION_COUNT_MAX).map(computeVersionKey).join(".");
     const { alarmIntensity } = this.#handlers;
-    const query = `format=packed${alarmIntensity ? `&alarm_intensity=${alarmIntensity}` : ""}&since=0&known=${known}`;
+    const isSpare = this.#choice.isSpare(this.#index, this.#isSiblingDelivering);
+    const query = `format=packed${alarmIntensity ? `&alarm_intensity=${alarmIntensity}` : ""}&spare=${isSpare}&since=0&known=${known}`;
     return new EventSource(`${gateway.url}/v1/alerts?${query}${position ? `&area=${roundToArea(position)}` : ""}${role}`);
   }
 
@@ -131,7 +144,7 @@ export class GatewayStream {
     this.#addListener("alert", (values) => this.#handleLiveAlert(unpackAlert(values)));
     this.#addListener("expired", (values) => this.#passAlert(unpackAlert(values), null, this.#reference.clockOffsetS));
     this.#addListener("explanation", ({ explanation }) => this.#handlers.onExplanation(explanation));
-    source.addEventListener("error", () => this.scheduleReconnect(this.heartbeat !== null));
+    source.addEventListener("error", () => this.scheduleReconnect(true));
   }
 
   /** Keep the connection until `gateway` has answered and is no worse. Otherwise call `onFailure`. */
@@ -141,7 +154,7 @@ export class GatewayStream {
       if (this.#replacement !== source) return;
       source.close();
       this.#replacement = null;
-      this.#choice.recordFailure(gateway);
+      if (!this.#choice.current.includes(gateway)) this.#choice.recordFailure(gateway);
       onFailure();
     };
     const takeOver = ({ data }) => {
@@ -172,8 +185,7 @@ export class GatewayStream {
   }
 
   #reviewConnection() {
-    const isAlone = this.sibling?.heartbeat === null && !this.sibling.#isPostponed;
-    const role = isAlone ? "" : this.#choice.formatRole(this.#index);
+    const role = this.#choice.isFirstDown ? "" : this.#choice.formatRole(this.#index);
     const gateway = Math.random() < RETURN_PROBABILITY ? this.#choice.findPreferred(this.#index) : this.#gateway;
     if (role === this.#role && gateway === this.#gateway) this.#scheduleMaintenance();
     else this.#replaceSource(gateway, role, () => this.#scheduleMaintenance());
@@ -239,6 +251,7 @@ export class GatewayStream {
     const isUnchanged = previous && previous.can_warn === heartbeat.can_warn && previous.drain_s === heartbeat.drain_s;
     if (!isUnchanged) this.#scheduleMaintenance();
     this.hasFailed = false;
+    this.#choice.failureCounts[this.#index] = 0;
     this.#retryDelayMs = RETRY_DELAY_MS_MIN;
     this.#handlers.onStatus();
   }
