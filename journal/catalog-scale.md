@@ -1,6 +1,6 @@
 # The catalog with a month of picks, and a quake's 38,000 uploads
 
-Current figures are in `docs/catalog.md` and `docs/durability.md`. "Before" is commit 77327ba.
+Current figures are in `docs/performance.md`. "Before" is commit 77327ba.
 
 ## Queries by time
 

@@ -1,6 +1,6 @@
 # One catalog on two databases, and its review
 
-The alternatives here were rejected on paper. Measurements of the chosen design are in `docs/catalog.md`.
+The alternatives here were rejected on paper. Measurements of the chosen design are in [catalog-scale.md](catalog-scale.md).
 
 ## One writer at a time
 

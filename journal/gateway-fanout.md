@@ -229,6 +229,26 @@ Wrong guess: that 120,000 a second would hold in a large cluster. All rows have 
 The last row also left one core of each machine to the tunnel. A lower rate cannot finish 65,625 first streams in 1 s, so the next
 step is more machines. A cluster of 129 could not be started.
 
+## The resulting order of delivery
+
+A gateway writes by deadline:
+
+1. Chained gateways.
+2. Areas in which the version's signed area can start an alarm, in order of S-wave arrival. Streams with no
+   area follow, then the backups. Those of a partner that is up come in reverse order, so that they help where it is slow.
+3. First versions that sound nothing, and cancellations.
+4. Other updates, those that have waited longest first.
+5. Explanations and heartbeats.
+
+A stream that gives its `alarm_intensity`, as the resident's page does, gets a version at once only if that can sound somewhere in its area, cancels
+or merges, or links another ID. Any other version is appended to a heartbeat: a first one after 2 to 4.5 s, and a revised estimate after 7 to 10 s.
+Below 10,000 streams a worker, both delays shrink in proportion. The backup of a partner that is up gets a heartbeat every 30 s, and only the last version, after its expiry.
+Streams without a threshold get every version at once.
+
+At each step, real quakes precede drills. A subscriber gets the version that is newest when its turn comes, so
+versions that wait are skipped. One whose socket is full is passed over until it drains, and then gets the newest
+version of each event that it missed. New connections wait until steps 1 and 2 are done.
+
 ## Twice the machines
 
 With 32 gateway machines at 70,000 writes a second each, 19 tunnels still dropped packets: p50 0.55-0.57 s, p99 1.34-1.84 s, and

@@ -36,6 +36,19 @@ One whose first stream is broken without its knowledge is served in the reversed
 The probable cause is that the 27 survivors had room for 529,000 streams, at 20,000 descriptors each, and were asked for 527,000. A refused page waits up to 8 s between attempts, and tries its restarted, empty gateway last, so it still had one stream.
 After the second fault, the rest were full, and late pages came back at only 30 a second. No refusal was counted. A full gateway should drop a backup for a page that has no stream.
 
+## The resulting rules
+
+| When | A page |
+|---|---|
+| It opens, from any of the URLs | Holds a random gateway, and one of its *partners*: about three in each other domain, scattered over its list. No balancer is needed. |
+| A stream fails | Tries another gateway after 5 to 30 s, so that no burst of handshakes delays an alarm, or within 0.5 s if it has no other stream. That is outside the other stream's domain, and in a third domain if there is one. |
+| Its gateway cannot warn | Asks the others, at intervals that grow from about 4 s to a minute, and moves to one that can. |
+| About every 10 minutes | Returns to the gateways that it ranks highest, which refills one that was down. |
+
+A gateway holds a stream to each one whose backups it has, or without `gateway_url` to every listed one. Such a partner is down while it does not answer, cannot warn although this gateway can, or has not
+repeated a live version within 0.3 s. The backups of its pages are then served as first streams. `/health` has `down_partners`.
+Leave each gateway room for a dead domain's share of the streams: a third more with four domains.
+
 ## Opening the streams
 
 The limit is CPU time. A handshake takes 0.5 ms in memory, 0.7 ms in a worker by itself, and 1.2 ms with four gateways on a core; OpenSSL has 60% of it. The key share (P-256 or X25519: 0.53 or 0.47 ms), tickets and the replay were not the cause.

@@ -19,6 +19,19 @@ A dual-stack machine prefers IPv6 for HTTP, so the registrar would have taken it
 **What failed:** Behind cone routers both protocols work. With a preference for IPv6 alone, 20 of 189 pairs ended with each end on another protocol, because the limit of one challenge in 50 ms suppressed the one for IPv6.
 Such a pair has no path once its mappings expire. A challenge of an IPv6 source is now exempt from that limit.
 
+## The resulting paths
+
+A member whose `[mesh]` table has no `host` listens on its port by both protocols. Roles and relays still go to members that are reachable by IPv4.
+
+| Pair | Path |
+|---|---|
+| Two homes behind NAT that both have IPv6 | Their offers include the IPv6 addresses, and challenges open both firewalls. That works behind symmetric routers and carriers' NAT. If both protocols work, IPv6 is kept. |
+| A home with IPv4, and a reachable member | IPv4 |
+| A home without IPv4, and any member | Directly if that has IPv6. Otherwise through a member that is reachable by both protocols. |
+
+The registrar repeats the test of each reachable node and gateway by IPv6, and records those that pass. Up to three of them, from its district or the gateways, are the relays of a home without IPv4. A node is recorded as such
+a home if it has no IPv4 route when it enrolls, or later for 10 minutes.
+
 ## Measurements
 
 `benchmarks.nat_virtual congestion --homes 100 --first-seed 7000 --seed-count 8`, in virtual time. Five homes are reachable, and half of the others have symmetric routers.

@@ -32,6 +32,28 @@ A small alarm area cannot select a site, since zones have centers on a 2 km grid
 Gateways keep it from all subscribers: a webhook that sounds on `live` would otherwise sound for another school's drill, and a city's pages would each get a write. On a pilot of six nodes,
 the command's start was 0.46 s before the first audio sample (0.54 s in a second run). Checking a site against a roster of 38,000 takes 0.4 CPU seconds.
 
+## The executor's rules
+
+All warnings share one siren, whose desired state follows from the signed alerts and their ages. `cancel_command` runs once when a warning that
+covers the node is cancelled and no other needs the siren:
+
+| Another warning that covers the node | Keeps the siren on for |
+|---|---|
+| A real one | `timeout_s`. If the cancelled one is a later false alarm that the node has recorded: 30 s, or while its command runs. |
+| A drill that began after the cancellation | `timeout_s` |
+
+After a restart, the cancellation of an earlier alarm waits for the peers' other alerts, for 2 to 30 s.
+
+Both commands must be safe to repeat, and `cancel_command` must turn the siren off by itself. Before it starts, `command` and its child processes get
+SIGTERM, and SIGKILL 0.25 s later. An alarm stops a running `cancel_command` in the same way. If a command is stopped in its first 3 s, its effect may
+still be under way, so the opposite one runs again after those 3 s. Without a `cancel_command`, a cancellation stops nothing.
+
+A second after an alarm, the node writes it to `siren-history.msgpack` in the data directory, so that a restart does not repeat it. An alarm sounds at
+least once: it sounds again if the node restarts within the alert's 30 s, and the disk has failed or the command had not yet exited or run for 3 s.
+A node that was off during an alert runs `cancel_command` once if that is cancelled.
+
+The voice is that of eSpeak NG. `python -m support.make_sounds` makes the files, and has their texts.
+
 ## Notices
 
 A silent drill with an explanation would have needed no new code in the gateway, but every program and CAP receiver would have seen a live exercise. A notice is instead an explanation with the reserved

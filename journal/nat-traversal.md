@@ -4,7 +4,7 @@
 
 Every datagram went to the address from which its receiver had enrolled. A home router drops it, so a pilot with all homes
 behind NAT had no mesh. Failover makes this harder than the usual case: it contacts new peers in mid-quake and gives up on
-them after 240 ms. The current figures are in `docs/networking.md`. Those below come from `benchmarks.nat_virtual` with
+them after 240 ms. The figures below come from `benchmarks.nat_virtual` with
 `--first-seed 1`, unless stated.
 
 ## Options that were reasoned about, not built
@@ -77,6 +77,60 @@ keys with libsodium's. Storing converted keys in the roster would save those too
 
 Later datagrams gained almost nothing. The link table and replay window became simpler, path selection added calls, and the
 two were not timed apart. No function has more than a ninth of that profile.
+
+## How reachability is tested
+
+Most home routers use network address translation (NAT), and drop any datagram that is not an answer. A member is *reachable* if unsolicited UDP arrives at its address in the roster. Reachable nodes, one for each site, come
+first in every role's ranking, and replace committee members that are not reachable. Other nodes hold roles where too few
+are reachable.
+
+The registrar tests which members are reachable, and records the result in the roster.
+
+| When | Test | Recorded in the roster |
+|---|---|---|
+| `quakemesh enroll` | The registrar sends a datagram to the node's port, from a new socket. | The source address, as the seed address, and whether the datagram arrived |
+| At start, then every 5 minutes if reachable and every hour if not | The same, through `registrar_url` in `[mesh]` | A change of reachability, or the new address of a reachable node |
+
+The node signs its report, and the registrar accepts it only from the address that it names.
+
+That test can pass wrongly: some routers admit anything from a machine to which the node has sent, and a gateway often
+runs on the registrar's machine. Before a running node calls itself reachable, it therefore repeats the test on a temporary
+socket, whose port nobody has forwarded. If that datagram arrives too, the node cannot tell such a router from a DMZ or
+from having no firewall, and keeps the result of its enrollment.
+
+## How a path is chosen
+
+A datagram for a node behind NAT can always go through one of that node's *relays*, which all members compute from the roster: a reachable node of its cell, and two elsewhere in its
+district. In a network of up to 1,024 nodes, two gateways come first, and replace the last of those. In a larger one, gateways serve only where there are too few nodes.
+
+The node challenges each relay every 20 s, which keeps its router's
+mapping open and tells it its public address. It also sends a `Keepalive` to the first four standby aggregators of its cell, so that its router admits their warning. If every node is reachable, there are no relays and no keepalives.
+
+A sender chooses the path for each datagram by what it has heard from the peer lately.
+
+| State of the peer | A datagram goes |
+|---|---|
+| Heard directly in the last 28 s | Directly |
+| Heard only through a relay in the last 28 s | Through that relay |
+| Reachable, and never heard through a relay | Directly |
+| Otherwise, or if an acknowledgement is late by 1.5 retransmission intervals (at least 0.1 s) | On one path, and as copies through its other relays and to its last known address. The paths take turns, and a direct one that worked in the last 28 s is always used. |
+
+A late answer is more often a queue than a failed path, so **copies take only idle uplinks**, at the sender and at the relay. The copies of probes for a peer that has been silent for 1 s
+back off exponentially. A timeout counts from the end of the sender's queue, and allows one more round trip for a relayed peer.
+
+The first datagram to a new peer thus waits for nothing. Its receiver challenges the sender's last known address. If traffic is still relayed 1 s later, the two exchange addresses
+through the relay and challenge those. Nodes with the same public address also try each other's LAN address. If
+punching fails, as it does with a symmetric NAT, traffic stays on the relay, and attempts back off to one in 5 minutes.
+
+Paths recover from these failures without anyone's help.
+
+| Failure | Recovery |
+|---|---|
+| One relay is down | New contacts use the others. A path that used it loses about 0.1 s. |
+| All of a node's relays are down | The node registers with two gateways, and keeps its direct paths open with keepalives. It has exchanged addresses with its cell, at its start and every two hours, so two nodes behind cone routers get a path if both send. |
+| A router restarts or gets a new address | The relays learn it from the next keepalive, within 20 s. |
+| A reachable node moves or loses its forwarded port | Peers that get no answer look it up through its relays and the gateways. The roster follows. |
+| A node restarts | It challenges up to 256 peers stored in `member.peers.json`, beside its key. If addresses are unchanged, that needs no relay. The file is safe to delete. |
 
 ## The namespace tests
 

@@ -122,6 +122,14 @@ With standard input (seed 6404, both at the same time), an idle ordinary node us
 
 The ordinary node's peak exceeded 64 MiB in one of the three later runs (64.2).
 
+## The benchmark's method
+
+The benchmark runs ten `quakemesh node` processes with default settings, and a catalog, on loopback.
+Each node reads generated samples through its sensor input, installs a roster update, idles, and is then
+observed for 40 s of each magnitude 6 quake under the district that covers the most nodes. All other members are scripted:
+they acknowledge datagrams and send heartbeats and picks, but no amplitude updates or proposals, so the quake is lighter
+than a real one. A run fails unless every siren sounds and the ordinary node's pick reaches the catalog.
+
 ## The limit for an associator
 
 After ten quakes (seed 6401), an associator has 74.2 MiB resident and 44.5 private, and an ordinary node 62.5 and 34.8. The associator also has 2 MiB more of NumPy and OpenBLAS

@@ -44,6 +44,31 @@ Neither missed or repeated any. **ntfy pays one more round trip for every alarm.
 - The MQTT output waited for its claim's echo whenever it had received anything. A broker whose access list hid only the claims would have delayed each alarm by a second.
 - The stream had also shown that a server was down. A request that the limit does not count now does so once a minute.
 
+## When a message still arrives twice
+
+Neither ntfy nor MQTT can publish on a condition, so a gateway cannot tell a lost request from one that is still on its
+way. A repeat is safer than a miss, so a message can arrive twice in these cases:
+
+- The first gateway to claim it stalls for over a second, or is killed before it has stored its record.
+- Two claims reach ntfy within about a millisecond of the turn of a second. The server can then list them in either order.
+- ntfy's disk is full. It then streams a message but does not cache it, and iPhones read only the cache. The gateway tries once more.
+- Both the gateway's record and the server's cache are lost. On ntfy, such a cancellation is silent.
+
+A broker that stalls between the claim and the alarm can publish that one alarm late. ntfy is told to refuse it, unless its limit on requests
+is near. A stalled webhook can likewise read `live: true` late, so it should also check `expiry_time`.
+
+## Under ntfy's rate limit
+
+**Without the exemption, use at most nine topics.** The server then accepts a burst of 60 requests and one more every 5 s, and no request can
+reach two topics. Nine topics get five alarms in a row, and 56 topics one. Other messages wait until enough requests remain for the next quakes,
+and when few remain, a gateway sends without a claim. With more than three topics on such a server, all claims are made on one of them, so give
+the gateways the same topics, and exempt all of them or none.
+
+**A phone that reconnects can sound an expired alarm** for as long as the server caches it: ntfy cannot expire or delete a single message,
+and an uncached alarm would miss every iPhone. `cache-duration: 1m` limits this to two minutes, and the gateway logs a warning if the duration
+is over five. The server is also told to replace each alarm after 3 minutes with a silent "Earlier warning". That is scheduled at once if it leaves enough
+requests for further alarms, and is otherwise sent when it is due. If the gateway dies before that, another one or its own next process sends it.
+
 ## Size
 
 The aim of far fewer lines is **missed**. Sending went from 1,770 to about 1,480 lines, and ntfy from 727 to about 470. The reports of outputs' problems, the fetch of

@@ -18,6 +18,18 @@ intensity IX there. The peak now runs from the origin to the next alerted origin
 rejected: a duplicate alert or an aftershock a few seconds after a main shock would then cut off its S wave. Only an
 origin over 30 s later ends it, so closer quakes can share a peak.
 
+## The resulting rules
+
+| Subject | Behavior |
+|---|---|
+| Peak acceleration | That of the stronger horizontal axis, from the origin until the next alerted quake. Of two quakes within 30 s, the weaker has a peak only if its S wave passed before the stronger one arrived. It is unknown if over 2 s are missing. |
+| Power cut | From the alert on, shaking of 0.5 m/s² or more is written to disk within 0.5 s, and weaker shaking within 5 s. The recording is continued after a restart. |
+| Disk fault | The 16 strongest recordings wait in memory, and the write is retried every 28 s. If the disk is full or read-only, they are uploaded from there. |
+| Size | 108 kB at 100 Hz. Above 480 Hz the samples are cut short, but the peak is that of the whole interval. |
+| Upload | Encrypted, one recording at a time, about 10 a second from the whole network, but not while the node has undelivered picks, or for 4 s per 1,000 members after an alert. By calculation, 38,000 nodes need up to two hours. |
+| On the node | 256 recordings. Delivered ones are deleted first, and then the weakest. A restored catalog gets them again. |
+| In the catalog | Each member has an equal share of `waveform_gib_max`. Above it, that node's weakest recordings keep only their peak. The default holds five quakes of 38,000 nodes. |
+
 ## When a recording is written
 
 A recording was first saved on a 30 s timer, which lost all of it in a power cut. It was then replaced atomically at the alert and

@@ -113,6 +113,24 @@ MQTT uses the same class. A status topic for each gateway would be exact, but br
 gateway overrules `offline` instead. That test hung now and then: in Python 3.11, `asyncio.wait_for` inside aiomqtt
 loses a cancellation that meets its result, and the gateway could not stop.
 
+## The page's resulting rules
+
+- It says "Ready to warn you" only while a gateway has sent something in the last 13 s, the network can warn, the sound is on and the location is
+  within about 10 to 20 km of working sensors. Without a location, it assumes that the phone is at the epicenter.
+- Each mesh gateway probes four sensors of each 0.05° area every 5 s. An area is lost within 30 s if its nearest working quorum is over 8 km further
+  away than with all sensors, and the page then says that the sensors near you are not working.
+- It sounds by the same policy as a siren, from the signed area alone. The magnitude and the distance only give the countdown and the text.
+- Each alert's lifetime becomes a deadline on the phone, so neither the phone's clock nor the gateway's can silence it. After a sleep or a forward
+  step of the phone's clock, the page reconnects before it trusts another event. A countdown survives a reload.
+- The gateway decides which IDs are one quake. Unrelated IDs within 4 s and 30 km share one sound only while no gateway has sent both, as across a partition.
+- Of several warnings, the screen shows the quake whose shaking arrives next, or else the strongest that is shaking. Dismiss also
+  closes those whose shaking has arrived. A drill, or another warning's cancellation, appears only in the list if it comes
+  before 3 minutes have passed since a real alarm, even a dismissed one.
+- Of many tabs in one browser, the four last used are connected, and the last whose sound is on. A tab that the browser freezes disconnects.
+  One tab sounds, and another takes over if it closes. All share the location and Dismiss.
+- The page comes from the gateway, so it trusts the gateway and checks no signatures. Geolocation, installation and
+  Web Push need HTTPS.
+
 ## Other browsers
 
 Debian's Firefox 153 (geckodriver) and WebKitGTK 2.50 (WebKitWebDriver) ran typed coordinates, the sound test, an alarm, a

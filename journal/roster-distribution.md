@@ -40,6 +40,26 @@ changed the row for 8 KiB to 17, 17, 22 and 187 kB.
 A signed request alone would let an eavesdropper read the response or replay the request. The response is
 therefore sealed to the member's key, which needs no nonce and no correct clock.
 
+## How a change spreads
+
+Gateways poll the catalog every 5 s, and nodes every 4 to 5 minutes (`roster_poll_interval_s` in `[mesh]`).
+The first to get a new roster passes it to its peers, and each uses it at once, without a restart. Alerts continue meanwhile:
+
+- Two members with different versions find out from their first message, and the older one fetches the difference.
+  That also works after a partition, and while the catalog is down.
+- A new node brings the roster to the peers that do not know it yet.
+- An alert of the committee is accepted whichever version has its evidence, and it
+  stays verifiable after moves and resets. Once two of its signers are revoked, a
+  subscriber accepts it only as a past alert of an event that began before then.
+- A revoked node gets no roster. Its peers answer it with its signed revocation, and it then reports no picks. That covers
+  the latest 1,024 revocations.
+- A node whose disk has failed keeps the new roster in memory.
+
+A network has at most 400,000 members, revoked ones included. Further enrollments are refused.
+
+A member cannot get a roster from a peer in two cases, and then waits for the catalog or another member: if the changes
+exceed 4 MiB, or if the peer is a new node and the member has missed over eight key rotations.
+
 ## Alerts while a roster spreads
 
 Each member used to switch when it polled, so for five minutes some knew a new node and others rejected its

@@ -44,6 +44,20 @@ The table has the bias of the cells that lost every site, 10 s after the S wave,
 
 **The bias remains for large quakes,** probably because their P wave is still growing when the S wave arrives. The generator uses the same relations, so real gains may be smaller. No constant was fitted. The manual's table is from other seeds.
 
+## Accuracy
+
+`python -m benchmarks shaking_map` runs the real picker and mesh in virtual time, with 300 or 1,200 nodes, quakes of M5.5 to M7, and no recordings. The table has the range of its runs'
+mean errors, in units of intensity, against each cell's true median. *Dense* is the city's 27 nodes per km².
+
+| Network; sites that fail at their S wave | Runs | Source forecast alone | Map, 10 s after the S wave | 30 s after | Failed nodes listed | Working nodes listed: ever; at the end |
+|---|--:|--:|--:|--:|--:|--:|
+| Dense; none | 3 | 0.8 to 2.1 | 0.1 to 0.4 | 0.1 | | 1.4%; 0.7% |
+| Dense; 40% at random | 5 | 0.4 to 3.8 | 0.2 to 0.6 | 0.2 to 0.3 | 95% | 13%; 2.2% |
+| Dense; the 40% that shake most | 3 | 0.3 to 2.3 | 0.3 to 0.7 | 0.3 to 0.6 | 97% | 18%; 7.7% |
+| 300 nodes in 1,400 km²; 40% at random | 3 | 0.7 to 2.4 | 0.4 to 0.6 | 0.4 to 0.6 | 98% | 7.1%; 2.3% |
+
+A failure is listed after about 5 s. A large rupture keeps growing, so its map is too low at first. In the sparse network, up to 27% of the cells that had lost every site were over a unit too low.
+
 ## ShakeMap
 
 One station for each site would publish the homes, so each measured cell is one. `StationList.loadFromFiles` returned all 701 stations of a test map, with the PGA within 0.05%. `Origin.fromFile` read `event.xml`, with

@@ -18,6 +18,15 @@ None was timed; the choice was made on safety.
 The datagrams are not acknowledged, so a test can cause no suspicion or failover. Loss and offline nodes are covered by starting again
 at two random nodes every second. The 20 s timeout exceeds the 15 s heartbeat, within which nodes replace failed role holders.
 
+## The steps
+
+1. It subscribes to itself over a new connection, as any client would.
+2. It sends a test to random nodes, and then also to the last eight that have answered. One with a working sensor passes it to its aggregators, they to their associators,
+   and they to the committee. Each member that can vote and hears from a leader signs it.
+3. It writes the majority's signatures to the signed streams, and the subscriber verifies them.
+
+A test holds no alert and has a signature domain of its own, so it cannot sound anything. It needs no network key.
+
 ## Explanations
 
 Two texts of 500 characters do not fit a datagram beside a certificate, and nodes have no use for them. So the organizer posts them to

@@ -83,6 +83,41 @@ limit of 6, and find 75% of those, and 82% of the gains of 0.1.
 With 38,000 nodes and 20 quakes of 15,000 picks, the arrival check takes 6.4 s of CPU without reading the database. It
 runs in the review process, within 5% of a core.
 
+## How many quakes it takes
+
+The table comes from `./run python -m benchmarks station_checks --first-seed 10100`, which gives a fault to 12% of the
+stations. Each cell has the share of stations that were flagged after 3, 10 and 20 quakes, and the number of stations in
+parentheses. The first column is from 30 generated networks of 15 to 200 nodes (`--first-seed 10200 --seed-count 30`). The other two are from real picks, in 20
+samples of the same 60 and 58 stations.
+
+| Fault | Generated | Central Italy, 2016 | Ridgecrest, 2019 |
+|---|---|---|---|
+| None | 0.05% each (2,091) | 0.1%, 0.5%, 1.6% (1,109) | 0%, 0%, 0% (1,087) |
+| 4 km misplaced | 5%, 27%, 46% (41) | 0%, 4%, 11% (27) | 0%, 0%, 0% (15) |
+| 8 km misplaced | 33%, 58%, 89% (36) | 7%, 46%, 79% (28) | 0%, 33%, 47% (15) |
+| 15 km misplaced | 57%, 93%, 100% (30) | 6%, 56%, 75% (16) | 21%, 75%, 88% (24) |
+| Clock 1.5 s slow | 82%, 98%, 98% (50) | 20%, 70%, 80% (20) | 5%, 74%, 84% (19) |
+| Gain 100 | 95%, 100%, 100% (42) | | |
+| Gain 10 | 90%, 95%, 93% (41) | | |
+| Gain 0.1 | 63%, 72%, 72% (43) | | |
+
+Sound stations rarely look like a wrong gain: of 90 real peak accelerations, each from a single quake, one was beyond the
+limit of 6.
+
+## When silence is no evidence
+
+A node that is late, miscalibrated or cloned no longer counts for coverage, and the detector does not take its silence as
+evidence against a quake. Its picks still count, so that a check that wrongly fails on every node cannot cost an alert. Only
+a sensor whose gravity reads over three times too high stops picking.
+
+A working node's silence is no evidence either while its pick could not arrive in time: in its first 3 s, just after a gap,
+after 2.4 s without samples, or if its samples are over 1.2 s old on average when they arrive, as is usual with SeedLink.
+A node that is only late still counts for a gateway's `can_warn`, and among the sites of which most must shake before picks
+within 1 km can alert.
+
+These checks flagged none of 118 real OpenEEW records, with and without quakes. They flagged all of them when the gain was
+multiplied by 100, and 117 when it was divided by 100.
+
 ## The siren test that timed out
 
 Stopping the test's process for 94% of the time reproduced it in 7 of 24 runs. The first guess was that the test's

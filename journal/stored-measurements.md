@@ -33,6 +33,31 @@ test against [chance](bugs/dense-backlog-becomes-events.md) was added. No run ga
 - Three of five sensors that fail at once, with a fourth pick forced to fall within 3 s, pass as a quake in 22 of 40 plain files, and in none live or in the review.
   In the plain file they are four picks that fit a wave. Only their equal times and unequal peaks differ from a quake's, and a compact network or one wrong gain has those too, so no rule was added.
 
+## The review's rules
+
+- A node's silence counts only while it was running with a working sensor. A node that returns reports when it lost power, to
+  within 5 s, and those minutes are reviewed again. One of release 0.2.0 counts for 300 s after its last upload.
+- A node that has not reported for about 12 minutes no longer counts after its last upload, until it returns. A quake that only the remaining
+  nodes have picked can therefore take that long to appear.
+- A node's state is *unknown* while its report is overdue, and wherever it has no record of its runs, as before its first report. Lost Wi-Fi
+  looks like a power cut, so the review decides twice: with those nodes off, and with them as silent witnesses. An event that only the first decision
+  finds is *provisional*, and no feed lists it. It is confirmed or cancelled as the nodes return, and stays provisional if they never do.
+- After an outage or a restore of the catalog, the review waits up to 300 s for the nodes that were online before it. A catalog that starts
+  empty counts all nodes as silent witnesses until they have reported, for at most 300 s, and then reviews again.
+- Nodes that were quarantined then are left out. So are those at a site that is quarantined now, unless an event already has their pick.
+- A revocation affects only the picks that the node uploads afterwards.
+
+A child process at the lowest CPU priority reviews each 2-minute window that has gained picks or certificates. The results:
+
+- Each event gets its P picks: per node, the pick nearest to the predicted arrival, within 0.4 to 1.2 s.
+- A known event takes the review's hypocenter if that is based on more sites and no less certain. It keeps the alert's magnitude,
+  because the most shaken nodes may have lost their measurements.
+- IDs that different committees gave to one quake are linked, however long their partition lasted.
+- Clusters that the detector refuses are listed in the console.
+- A quake that begins after the rupture and the S wave of every certified event becomes an event with `source: backlog` and version 0, from 45 s after its window ends. It is
+  never an alert. It is linked to the certified ID if a certificate arrives later, and cancelled if later picks or reports
+  no longer support it. It needs far more P picks than the false triggers in the minute before or after it would supply by chance.
+
 ## Costs
 
 - A pick takes about 270 bytes in SQLite, with a small database's overhead, and 137 in an archive, against 95.

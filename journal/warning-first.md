@@ -126,6 +126,16 @@ The partition by provider breaks the 1.5 s promise before and after.
 On 24 fresh seeds (94360000 on), no run broke a promise before or after. The qualifying pick to the alert took p50 0.31 s before and 0.29 s after, and at most 0.80 s in both, in 37 samples. These networks have 30 to 400
 nodes, and **their traffic did not fall**: 707 datagrams a node before, and 741 after. The comparison includes that day's other changes.
 
+## The resulting queues
+
+A home router's queue has no priorities, so a node keeps it short. It models its uplink as 1 Mbit/s. An acknowledged burst proves a higher rate, which then holds for a minute.
+
+| Queue | Goes at once | Yields |
+|---|---|---|
+| The uplink, when it holds over 30 ms | Picks, votes, and versions that can start an alarm | Refinements, a cell's third copy, and digests for silent cells wait. Redundant copies, indirect probes and the early attempts on a slow link are dropped. A probe replaces a certificate, proposal or summary for a silent peer until that answers, except for a member's first copy. |
+| A relay's uplink, when it holds over 0.25 s | Everything else | Probes, heartbeats, address offers and unacknowledged certificates: four a second for each sender |
+| Received datagrams that wait for the CPU | Certificates, votes, shaking reports, probes, acknowledgements and frames | Pick reports, summaries, proposals, polls, heartbeats and inventories. Each of the two queues holds 2,000 datagrams. |
+
 ## Costs
 
 - A member's log shows a refinement up to 12 s later, and fewer versions.

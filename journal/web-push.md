@@ -116,6 +116,25 @@ Rows stored earlier are deleted at their first 404. With 5,000 and 16,000 of tho
 Someone who creates real subscriptions in bulk cannot be told from residents. Sending to older subscriptions first was
 considered, but conflicts with the order of S arrival.
 
+## The resulting rules
+
+- A new subscription is sent one silent confirmation, and is stored only if its push service accepts that. The catalog's
+  database keeps it, with its language and up to three 0.05° areas, until the resident turns it off or the service reports it gone.
+- An area is alarmed if `alarm_intensity` is reached anywhere within the circle through its corners.
+- The page registers again at each load, and the service worker does so when the browser replaces the subscription.
+  Both retry. Until the worker succeeds, a silent notification asks the resident to open the page.
+- Each sender process keeps its subscriptions and their prepared keys in `HISTORY_FILE.push-SHARD.sqlite`, and downloads the catalog's changes
+  every `refresh_interval_s` (60). It downloads all of them at a start, once or twice a day, and after a restore of the catalog or 100,000 missed changes.
+  It needs the catalog only at its first start, or after a change of its share. It alarms each
+  subscription as soon as that is loaded.
+- Alarms are sent in order of S-wave arrival. After a timeout or status 406, 408, 429 or 5xx, one is retried, no sooner than
+  `Retry-After` asks, until it expires or is cancelled. Each push service has its own queue. If a request gets
+  no answer in 5 s on a silent connection, the service's silent connections are all replaced.
+- The file also records which recipients have been sent each message. A restart repeats only about the last half second's.
+- A push service drops an expired alarm. If it delivers one all the same, the phone shows it silently, provided that its gateway or one of two
+  random other gateways of `[page]` confirms the time within 3 s. If none answers, it sounds, after at most 3 s: on the phone, a late push looks
+  exactly like a live one after a forward step of the clock, and silence could miss a real warning.
+
 ## What the services say
 
 - Apple's documentation: `TTL` must be positive, which the old sender's last second was not; 429 concerns one device; the stream

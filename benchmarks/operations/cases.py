@@ -130,7 +130,7 @@ def _can_warn(gateway):
 
 
 async def upgrade_release(pilot):
-    """The pilot was deployed with a release of the previous protocol version. Follow docs/upgrades.md."""
+    """The pilot was deployed with a release of the previous protocol version. Follow CHANGELOG.md."""
     gateways = pilot.list_machines("gateway")
     await restart_machines(pilot, [pilot.registrar, pilot.catalog], signal.SIGTERM)
     await procedures.change_settings(pilot)

@@ -2,7 +2,7 @@
 
 - **Found by:** `benchmarks.station_checks`.
 - **Symptom:** After 20 quakes, a quarter of the stations with a tenfold gain are not flagged. Misplaced stations are
-  missed too: `docs/station-checks.md` has the rates.
+  missed too: [station-checks.md](../station-checks.md#how-many-quakes-it-takes) has the rates.
 - **Cause:** A station's ground and its gain scale the peaks alike. Ratios up to 6 are accepted as soft ground, so a
   tenfold gain passes where the ground halves the shaking.
 - **No complete fix exists,** because each fault has a sound twin with the same data. A gain of 10 on ground that halves the shaking gives the

@@ -1,4 +1,4 @@
-"""Who was alarmed of an event, and when, by area and channel. See docs/delivery.md."""
+"""Who was alarmed of an event, and when, by area and channel. See docs/after-an-alert.md."""
 
 import itertools
 from collections import Counter, defaultdict

@@ -1,4 +1,4 @@
-"""The receipts by which sirens, pages and push notifications report an alarm. See docs/delivery.md."""
+"""The receipts by which sirens, pages and push notifications report an alarm. See docs/after-an-alert.md."""
 
 import math
 from typing import Annotated, Literal

@@ -1,4 +1,4 @@
-"""What an associator tells the catalog about its district's shaking. See docs/shaking.md."""
+"""What an associator tells the catalog about its district's shaking. See docs/after-an-alert.md."""
 
 from enum import IntEnum
 from typing import Annotated, Any

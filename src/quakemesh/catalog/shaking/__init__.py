@@ -1,1 +1,1 @@
-"""The map of measured shaking, for residents and for rescuers. See docs/shaking.md."""
+"""The map of measured shaking, for residents and for rescuers. See docs/after-an-alert.md."""

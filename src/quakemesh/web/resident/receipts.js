@@ -1,4 +1,4 @@
-// A random sample of pages and service workers reports each alarm, anonymously and long after it. See docs/delivery.md.
+// A random sample of pages and service workers reports each alarm, anonymously and long after it. See docs/after-an-alert.md.
 
 const OUTCOME_RANKS = { missed: 0, silent: 1, sounded: 2 };
 const ENTRY_COUNT_MAX = 32;
