@@ -1,4 +1,4 @@
-"""Runs the fault matrix on real processes, and prints the tables of docs/fault-tests.md."""
+"""Runs the fault matrix on real processes, and prints its results."""
 
 import itertools
 import json

@@ -25,7 +25,7 @@ A full collection remains, once in a million connections and never within 15 min
 
 ## Against 07bd3b8
 
-The method is in [the docs](../docs/fanout.md#one-cores-share-of-the-city). The commits alternated, three runs each, on a machine with a load of 25 to 60, so a core's speed varied
+The method is in [the docs](details/speed.md#one-cores-share-of-the-city). The commits alternated, three runs each, on a machine with a load of 25 to 60, so a core's speed varied
 by half. Each run had two large quakes and a small one. 07bd3b8 ran the same benchmark with its own frames, alarm rule and page.
 
 | p99, s, by quake | 07bd3b8 | Now | Minimum | Goal |

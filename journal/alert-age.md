@@ -12,7 +12,7 @@ About 30 recorded bugs came from clocks. Members judged an alert's expiry by the
 
 ## Decision
 
-Each transmission carries the age, and the receiver converts it once to a deadline: the earlier of what the age and the network time say. [alerts.md](../docs/alerts.md#age-and-expiry)
+Each transmission carries the age, and the receiver converts it once to a deadline: the earlier of what the age and the network time say. [alerts.md](details/distribution.md#age-and-expiry)
 has the rules. The estimator keeps one interval for each source, intersects that source's samples, and takes the median. One Trickle timer drives the polls.
 
 ## Options

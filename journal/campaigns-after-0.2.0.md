@@ -84,7 +84,7 @@ The alert left after 0.33 s, and all 2,243 picks were catalogued.
 
 ## The final runs
 
-All at 589d6cd on 32 cores, except the virtual seeds, which ran at ea05696 with the same mesh, detector and checker. [The manual](../docs/fault-tests.md#results) has the totals.
+All at 589d6cd on 32 cores, except the virtual seeds, which ran at ea05696 with the same mesh, detector and checker. [The manual](details/campaigns.md#results) has the totals.
 
 | Run | Beside it | Result |
 |---|---|---|

@@ -44,7 +44,7 @@ the answer directly.
 
 The old mesh is that of `cc72024` in the new simulator (`5cdcd26`). The new one also has the later picker, which sends about ten more amplitude
 updates for each node, and the later tracker and committee. It lacks the last row above. The 12,000-node and real-process runs in
-`docs/failover.md` lack the last two rows, and the timeout for each peer. Cells show seeds 800 and 808, without faults.
+`journal/details/failover.md` lack the last two rows, and the timeout for each peer. Cells show seeds 800 and 808, without faults.
 
 | Hardware | Old: role starts | Emergency ballots | Datagrams | New: role starts | Datagrams |
 |---|--:|--:|--:|--:|--:|

@@ -12,7 +12,7 @@ uv run python benchmarks/fault_campaign.py --seed 76179 --jobs 8     # 18 minute
 To use N machines, give each `--shard-count N --shard-index I`. Then pass their output directories as arguments, which
 prints the combined tables. A case without exactly one report counts as failed.
 
-Each of 149 [cases](../docs/fault-tests.md#real-processes) ran once at `0ea4168`, mostly with 100 node processes citywide, eight at a time on 26 cores. A run
+Each of 149 [cases](details/campaigns.md#real-processes) ran once at `0ea4168`, mostly with 100 node processes citywide, eight at a time on 26 cores. A run
 counts below if it exercised the check.
 
 | Promise | Faults tried | Runs | Result |

@@ -4,7 +4,7 @@
 
 99% of 2.1 million subscribers within 1 s on 64 cores needs 33,000 deliveries a second per core. The aim was also twice
 the rate of the better of Mosquitto and nats-server. All figures are for one server core, 18,000 loopback connections
-and a busy 32-core EPYC virtual machine. The comparison with the brokers is in `docs/fanout.md`.
+and a busy 32-core EPYC virtual machine. The comparison with the brokers is in `journal/details/speed.md`.
 
 ## The floor
 
@@ -166,7 +166,7 @@ for each of the four gateways. The ranking's profile is flat, and it was left.
 
 ### Against cc72024 and nats-server
 
-Alternating runs on an otherwise idle AMD EPYC virtual machine, with the command of docs/fanout.md: 9,000 TLS subscribers, one server core,
+Alternating runs on an otherwise idle AMD EPYC virtual machine, with the command of journal/details/speed.md: 9,000 TLS subscribers, one server core,
 and the median of 5 alerts. cc72024's benchmark measures wall time and one server at a time, so both commits ran a49032f's, with its imports adapted.
 
 | Thousands of deliveries per CPU second; runs 1, 2, 3 | Gateway | nats-server 2.9.10 | Kernel | Gateway / nats-server |

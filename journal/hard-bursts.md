@@ -52,7 +52,7 @@ The late quakes and false alerts of the other test cases stayed the same, as did
 
 ## Results
 
-[The results](../docs/detection-results.md#false-alerts) have the kept weights. The earlier weights were measured only with the first version of the estimator, on six cities of 1,000 nodes: 55,000 a year at a margin of −11, 1,750 ± 450 at −8,
+[The results](details/detector.md#false-alerts) have the kept weights. The earlier weights were measured only with the first version of the estimator, on six cities of 1,000 nodes: 55,000 a year at a margin of −11, 1,750 ± 450 at −8,
 190 ± 70 at −5, and 0.9 ± 0.8 alerts, 0.7 of which sounded. The kept weights have 15,000 at −11, where both versions are plain sampling. Above that, the errors are too large to compare. Splitting was checked against plain sampling
 in one city only, where both are too coarse to show more than the order of magnitude. A city of 38,000 nodes takes 10 core-minutes, and a firm figure needs about 100.
 

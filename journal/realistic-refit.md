@@ -35,7 +35,7 @@ The earlier cases delivered every update at once, and all their second quakes we
 of the first five. `train-coda` now continues the fit on such batches, on pairs of real records, and on bursts early in the coda.
 
 Each cell has the noises accepted and the second quakes late or refused, by the model alone, on seeds that were not fitted. The shift of the log odds was chosen on these seeds, so
-[the results](../docs/detection-results.md#noise-in-a-coda) use others.
+[the results](details/detector.md#noise-in-a-coda) use others.
 
 | Weights | Shift | `coda-noise`: 1,183, 406 | `early-bursts`: 717 | `wide-bursts`: 409, 92 | `real-pairs`: 69 |
 |---|--:|---|--:|---|--:|

@@ -3,7 +3,7 @@
 **Problem:** Every verdict was about event IDs. A town could shake at intensity VIII without a siren while all of them passed, because its nodes had received an
 alert whose forecast was too weak there. Conversely, two quakes that share an ID fail `no_missed_quake` although everybody was alarmed.
 
-**Decision:** A verdict that reads only the generated ground motion, the faults and the areas that receivers got. [Fault tests](../docs/fault-tests.md#strong-shaking)
+**Decision:** A verdict that reads only the generated ground motion, the faults and the areas that receivers got. [Fault tests](../docs/simulation.md#what-the-checker-judges)
 has its definition. The alternatives below were rejected by argument, not by measurement.
 
 | Choice | Alternative | Why |

@@ -56,7 +56,7 @@ _AHEAD_BURST_COUNT = 4
 _DURATION_S = 5.0
 _SIGNED_PICKS_CASE_SHARE = 0.15
 _BACKLOG_CASE_SHARE = 0.2
-# What the mesh does with amplitude updates after a warning: docs/alerts.md.
+# What the mesh does with amplitude updates after a warning: journal/details/distribution.md.
 _BATCHING_SHARE_MAX = 0.5
 _BATCHING_S_MAX = 1.2
 _DENSE_CELL_CASE_SHARE = 0.25

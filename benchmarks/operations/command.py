@@ -1,4 +1,4 @@
-"""Runs the operations campaign, and prints the tables of docs/fault-tests.md. It needs root."""
+"""Runs the operations campaign, and prints its results. It needs root."""
 
 import json
 import os

@@ -1,6 +1,6 @@
 # Open: the detector's remaining errors
 
-- **Found by:** the benchmarks of [detection](../../docs/detection-results.md) and [events](../../docs/events.md), which have the rates.
+- **Found by:** the benchmarks of [detection](../details/detector.md) and [events](../details/detector.md), which have the rates.
 - **Symptom:** noise or ten stolen keys can alert a small network, a P wave that triggers few sensors is late, and thunder is seldom cancelled. A
   rupture that starts weakly alarms late, a moderate one can alarm too widely, and the last magnitude of a large one is low.
   Ten keys that each send a random pick every 2 s alerted 40 nodes in 3 of 16 runs.
@@ -52,7 +52,7 @@ decayed records. [Later repairs](s-picks-hide-a-weak-quake.md) left 1 instead of
 
 ## The rates, measured again
 
-The current figures are from 98bf646, and [the results](../../docs/detection-results.md) have their commands. The earlier ones are those that the documents gave, mostly from larger samples of other seeds.
+The current figures are from 98bf646, and [the results](../details/detector.md) have their commands. The earlier ones are those that the documents gave, mostly from larger samples of other seeds.
 
 | Error | Earlier | Now | Trade-off |
 |---|---|---|---|
@@ -63,7 +63,7 @@ The current figures are from 98bf646, and [the results](../../docs/detection-res
 | Noise in a coda, with the earlier weights on the same seeds | 12 of 913; two bursts 2 of 565 | 5; 1 | Second quakes late or missed fell too: 91 to 79 of 389, and with real records 46 to 41 of 76 |
 | A burst supplies the evidence | 32 of 9,170 | 11 of 4,614 | [2 ms of mean latency](burst-ahead-of-a-quake.md#a-burst-among-the-picks) |
 | A network within 1 km misses a quake | One M4.0 | 48 of 101 under intensity IV, none of 199 above | Such shaking is that of a bus, and would not sound |
-| Late stations delay a quake | Unmeasured | 3 of 24 | [Ignoring them doubles the false alerts](silent-witness-cannot-pick.md#late-witnesses-against-late-picks-open) |
+| Late stations delay a quake | Unmeasured | 3 of 24 | [Ignoring them doubles the false alerts](silent-witness-cannot-pick.md) |
 | Random picks of ten keys | 10 of 64 | 11 of 64 | See above. The variant with a quake's values was not run again |
 
 Ridgecrest's picks (earlier 423 of 469) were not replayed again. Italy's recall fell from 509 to 505 of 522.

@@ -10,5 +10,5 @@
 - **Tried:** sharing one weight among such picks in the location alone left 23%.
 - **Second fix:** a fit that takes S picks for P was still confidently wrong. Most such fits scatter by over 0.3 s, so the uncertainty now grows from a scatter of 0.25 s to the station spacing at 0.4 s.
   On the training half, the share of earlier picks predicted the error less well. On the last 60% of the test half, 3.2% of 126 epicenters are over 2σ off, against 9.4% of 127.
-  The p90 of σ rose from 7.8 to 13.5 km, and its median from 1.5 to 1.6 km. [Events](../../docs/events.md) has the present figures, for Italy too.
+  The p90 of σ rose from 7.8 to 13.5 km, and its median from 1.5 to 1.6 km. [Events](../details/detector.md) has the present figures, for Italy too.
 - **Test:** `test_sensors_of_one_station_count_once_although_each_has_its_own_site_id`, and `test_twice_the_stated_uncertainty_covers_the_epicenters_of_a_sparse_network`.

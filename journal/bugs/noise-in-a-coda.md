@@ -75,4 +75,4 @@ In seed 86001134, most picks of two bursts still had no update after 1.5 s, and 
 many times. Its updates have the lower, true peak. Associators ordered the records of a pick by their peak, so they kept the trigger and dropped each update. No replay could show that.
 
 Any update now outranks a trigger (`test_update_replaces_a_trigger_whose_whitened_peak_is_higher`). Ordering by duration alone would let one aggregator choose the agreed peak. The signed pick still has the
-inflated amplitude. With this and [a further fit](../realistic-refit.md#in-a-coda), seeds 86001134 and 86000246 pass. [The results](../../docs/detection-results.md#noise-in-a-coda) have the remaining rate.
+inflated amplitude. With this and [a further fit](../realistic-refit.md#in-a-coda), seeds 86001134 and 86000246 pass. [The results](../details/detector.md#noise-in-a-coda) have the remaining rate.

@@ -1,7 +1,6 @@
-# Agreeing on an alert and distributing it
+# Distribution of alerts: timers and their reasons
 
-[Consensus](consensus.md) describes the committee's protocol. This page gives the limits on its load, the
-number of copies of each version, and the measured cost. Hardware: shared cores of a busy server, with Python 3.11.
+The manual had these rules and figures until it was shortened for 0.3.0. They describe commit `b150ec3b` or, where stated, an earlier one, and are not kept current.
 
 ## From proposals to a gateway
 
@@ -13,8 +12,8 @@ number of copies of each version, and the measured cost. Hardware: shared cores 
 | Crash of the signers | A signer sounds and logs a new ID once a node outside the committee has acknowledged it, or after 0.12 s. It offers its stored certificates to its peers 4 s after a restart. |
 
 ```sh
-./run python -m benchmarks.committee_load --seed 5212
-./run python -m benchmarks.committee_load --seed 5211 --leader-outage-s 20
+./run python -m benchmarks committee_load --seed 5212
+./run python -m benchmarks committee_load --seed 5211 --leader-outage-s 20
 ```
 
 The real committee and gateways run in virtual time, with a roster of 38,000 nodes. Each member's inputs take ten times their
@@ -41,10 +40,10 @@ with each heartbeat. An aggregator that does not know it takes any rise of the i
 Each associator begins with another third of the cells, and sends the last third only on an idle uplink. Each aggregator sends an urgent version reliably to one third of its cell, and once to the next third. It reports the acknowledgements to the other aggregators. After half
 a timeout, each of them serves the members that nobody has reported. No report suppresses the first two copies, so one faulty aggregator silences nobody.
 
-A refinement also waits while the sender's [uplink](networking.md#what-goes-first) is busy, or an aggregator is congested. A node checks 7 to 9 signatures for new evidence, and otherwise 3.
+A refinement also waits while the sender's uplink is busy, or an aggregator is congested. A node checks 7 to 9 signatures for new evidence, and otherwise 3.
 
 A role relays an emergency certificate once the committee's majority has missed one probe. Each receiver acts on it only
-once [two replicas above it do](consensus.md#trust-in-an-emergency-certificate), or its own probes have timed out. If load has stretched that timeout, and the certificate comes from its own replicas, it waits 1 s, or a
+once two replicas above it do, or its own probes have timed out. If load has stretched that timeout, and the certificate comes from its own replicas, it waits 1 s, or a
 quarter of the timeout if that is longer.
 
 A member that starts during a live alert asks for later versions, and delivers the highest after 0.24 s. It delivers none below those that its siren has stored.
@@ -54,7 +53,7 @@ does not notice the end of a Wi-Fi dropout. Aggregators push each new epoch to t
 An exchange repairs all events of the last 120 s and three older ones. A
 congested node neither retransmits a repair nor sends an old event.
 
-`python -m benchmarks.alert_cost --seed 1` measures these copies and repairs over 30 quakes, in virtual time.
+`python -m benchmarks alert_cost --seed 1` measures these copies and repairs over 30 quakes, in virtual time.
 
 ## Age and expiry
 
@@ -63,7 +62,7 @@ that may be wrong or step. The code is in `mesh/dissemination/deadlines.py`.
 
 | Step | Rule |
 |---|---|
-| Issuing | A signer dates new evidence by the [network time](#network-time). An update or a merge is as old as the versions that it follows. |
+| Issuing | A signer dates new evidence by the network time. An update or a merge is as old as the versions that it follows. |
 | Sending | Each transmission, retransmissions included, carries the current age. A certificate restored from disk has none, and starts no warning. |
 | Receiving | The receiver converts the age once to a *deadline* on `CLOCK_BOOTTIME`, which counts suspension. No warning starts in its last 0.25 s. |
 | Veto | Ages are unsigned, so no deadline is later than the network time allows. A replayed alert starts no warning. |
@@ -91,7 +90,7 @@ with the place and wall time of an expired alert gets a new ID and a higher `clo
 
 ## After the warning
 
-Unless their level [can widen the alarm](alarm.md#what-is-sent-when), amplitude updates that follow a warning are batched and not acknowledged. *Leading* picks,
+Unless their level can widen the alarm, amplitude updates that follow a warning are batched and not acknowledged. *Leading* picks,
 which are no later than the alert's evidence, show a rupture's growth first.
 
 | Updates of | A node sends | An aggregator waits, up to 1.2 s |
@@ -101,4 +100,40 @@ which are no later than the alert's evidence, show a rupture's growth first.
 | Another pick, in a cell within 2.5 km and a network of over 200 members | Those at 1 s, 3 s and from 6 s, to two aggregators | Half of that duration |
 
 New picks wait for up to 0.21 s, or in such a dense cell 0.4 s once no level can widen the alarm. Of the updates that a node emits within 30 ms, it sends only the first and the last.
-If an urgent level brings no version, its sender [checks its replicas](failover.md#after-the-first-version).
+If an urgent level brings no version, its sender checks its replicas.
+
+## What is sent when
+
+A report is *urgent* if its onset or measured level would alarm a further 1% of the network's nodes at the default threshold, or its own neighborhood. Every tier decides that
+from the last version that it has.
+
+| Tier | Urgent | Otherwise |
+|---|---|---|
+| Node | Each rise of 40% at once | With the next regular amplitude update |
+| Aggregator | Within 30 ms, or 100 ms after the first version, if the pick is among the cell's first six or a quarter of its picks are urgent | Batched |
+| Associator | Within 50 ms, and every 0.5 s until a version covers it | Once a second, if it raises an intensity by 0.5 |
+| Committee | At once if it adds 40% of the nodes, 0.1 s after the previous version if it is the first alarm or adds 20%, and otherwise after 0.3 s | After 1 s if it raises an intensity, and otherwise after 1 to 2 s |
+
+## Merging after a long partition
+
+Certificates that leave the 24 recent events go to an archive in memory. Signers also have them in their pick log. After healing:
+
+1. Signers and gateways send the committee an `ArchiveNotice` every 10 s. The leader copies the certificates that it lacks, and the other members do so afterwards.
+2. The leader links the duplicates in batches of up to 60 IDs, while no live alert awaits votes. A group with a cancelled, linked or recent version gets a certificate for each ID.
+3. Every member derives the linked version of each ID that it holds. It fetches the batches from its parent in a tree, or from the nearest ancestor that answers. A node has at most three children.
+
+A reader keeps a cursor in each source's archive, which passes a page only when the reader has all its certificates. It requests twelve at a
+time, so the transfer adapts to the link. A member whose archive is not empty polls its parent every 10 s.
+
+The time grows with the number of duplicates. These are single runs of `./run python -m benchmarks consensus.merges` in virtual time, with 30 ms
+round trips and no charge for CPU time. In each, every member got the link for every warning. Four drills ran during the merge.
+
+| Duplicates | Nodes | Uplinks, Mbit/s | Loss | Last link, s after healing | Slowest drill, s to the last member |
+|--:|--:|--:|--:|--:|--:|
+| 100 | 300 | 1 | 1% | 27 | 0.63 |
+| 500 | 64 | 1 | 1% | 18 | 0.79 |
+| 500 | 24 | 1 | 5% | 19 | 0.29 |
+| 2,500 | 24 | 1 | 1% | 46 | 0.14 |
+
+Archives and receivers remember 4,096 IDs, of which a linked one counts half, so both IDs of 4,096 quakes. The catalog links any number by itself. Archived IDs are
+linked only by a regular committee.

@@ -1,41 +1,32 @@
-# Fault tests
+# Fault campaigns: cases and results
 
-Run these campaigns before you trust a change to the mesh, the detector or the catalog. Each records what happened from outside, has the
-[checker](simulation.md#what-the-checker-judges) judge the record against the [five promises](guarantees.md), and exits 1 on any failure.
-
-| Campaign | Runs | Finds |
-|---|---|---|
-| [Operations](#operations) | A pilot of 24 nodes, with the production commands alone | Faults in membership changes, restores, upgrades and swarms |
-| [Real processes](#real-processes) | 149 scenarios of `quakemesh simulate`, mostly with 100 nodes | Faults in failover, disks and clocks, at chosen instants |
-| [Virtual time](#virtual-time) | Thousands of random schedules, each exactly repeatable | Rare races |
-
-The first two run in real time. **Give them an otherwise idle machine**, because a node that waits for a core misses the 1.5 s of promise 3.
+The manual had these rules and figures until it was shortened for 0.3.0. They describe commit `b150ec3b` or, where stated, an earlier one, and are not kept current.
 
 ## Results
 
-The first three rows are fresh seeds on one commit, in [virtual time](#virtual-time). The promise is an alert within 1.5 s of its qualifying pick, and a warning within 2 s of the alert.
+The first three rows are fresh seeds on one commit, in virtual time. The promise is an alert within 1.5 s of its qualifying pick, and a warning within 2 s of the alert.
 
 | Campaign | Arguments | Passed | Qualifying pick to alert, s: p50 / p99 / max (samples) | Failures |
 |---|---|---|---|---|
 | One or two faults | `96000000 72` | 72 of 72 | 0.34 / 0.79 / 0.82 (105) | |
 | Three or four faults | `3100000000 74` | 73 of 74 | 0.32 / 0.85 / 0.98 (150) | In 3100000065, two partitions and a clock step gave one quake a second ID, which warned receivers twice. |
-| [Home links](simulation.md#home-links), up to two faults | `5000002000 76` | **68 of 76** | 0.63 / 2.91 / 2.91 (97) | Five had a late alert, and three only late warnings or alarms. Six of the eight had a partition. None had a false, missed or duplicate alert. |
+| Home links, up to two faults | `5000002000 76` | **68 of 76** | 0.63 / 2.91 / 2.91 (97) | Five had a late alert, and three only late warnings or alarms. Six of the eight had a partition. None had a false, missed or duplicate alert. |
 | `disaster` on home links, 40 to 200 nodes | The even seeds from 6000000000 to 6000000022 | 12 of 12 | At most 1.29 | These seeds are not fresh, and ran before three later repairs of failover. |
 | `disaster`, real processes | 3,800 nodes, seed 8202, 63 nodes a core | **No** | | Three nodes were not warned, and 187 warnings and 261 alarms were late. |
 
-`tests/mesh/failing_seeds.txt` lists the recorded seeds that still fail. **The campaigns of operations and of real processes have not run with protocol 2.** The [journal](../journal/campaigns-after-0.2.0.md) has their
+`tests/mesh/failing_seeds.txt` lists the recorded seeds that still fail. **The campaigns of operations and of real processes have not run with protocol 2.** The journal has their
 earlier results, which include failures.
 
 ## Operations
 
 ```sh
-sudo ./run python -m benchmarks.operations --seed 100 --jobs 7 --previous-executable OLD/.venv/bin/quakemesh
+sudo ./run python -m benchmarks operations --seed 100 --jobs 7 --previous-executable OLD/.venv/bin/quakemesh
 ```
 
 It needs root, `unshare`, `ip`, `nft` and `faketime`. Each of the 18 trials takes up to 10 minutes in its own network
 namespace. Allow four to five cores for each job: a trial averages 1.7, and its nodes all work at once during a quake. `--only REGEX` selects cases, `--mixed N` sets the number of mixed trials, and `--executable` tests another installation.
 
-A trial follows [deploy.md](deploy.md): it creates a network, enrolls two gateways and the nodes by code, and runs `quakemesh subscribe` on each gateway.
+A trial follows deploy.md: it creates a network, enrolls two gateways and the nodes by code, and runs `quakemesh subscribe` on each gateway.
 The nodes lie in a circle 15 km wide. Each reads generated samples with city noise from standard input, has a siren command, and polls for the
 roster every 5 s. A quake of M4.1 to M4.4 occurs every 9 s (`--quake-interval`), which makes 50 in a mixed trial. The kernel drops 1% of the
 datagrams and adds no delay. A member is kept on an old roster by cutting it off from the catalog.
@@ -74,10 +65,10 @@ be warned. A seed fixes the positions, quakes, operations and faults, but not th
 ## Real processes
 
 ```sh
-./run python benchmarks/fault_campaign.py --seed 100 --jobs 8     # 18 minutes; --only REGEX selects cases
+./run python -m benchmarks fault_campaign --seed 100 --jobs 8     # 18 minutes; --only REGEX selects cases
 ```
 
-Give it at least six cores. On fewer, ordinary nodes run at [the lowest priority](simulation.md#sharing-few-cores), and their sirens are late.
+Give it at least six cores. On fewer, ordinary nodes run at the lowest priority, and their sirens are late.
 To use N machines, give each `--shard-count N --shard-index I`. Then pass their output directories as arguments, which
 prints the combined tables. A case without exactly one report counts as failed.
 
@@ -129,56 +120,7 @@ every file of the node but its key. The checker excuses nothing for a board.
 ### Separate machines
 
 SIGKILL keeps unsynced writes, so a power loss needs whole machines. Run `examples/separate-hosts.toml` on
-[several hosts](simulation.md#several-hosts), cut their power or links from outside, and give those times to `quakemesh check --faults`.
+several hosts, cut their power or links from outside, and give those times to `quakemesh check --faults`.
 
 The measured run had two partitions and a pause of the leader's machine. It cut the power of five ordinary machines, the catalog's, those of three committee members, and
 finally of all 20, 3 s after a quake.
-
-## Virtual time
-
-```sh
-./run python benchmarks/virtual_campaign.py 4000000 1000     # first seed and count
-```
-
-The real picker and mesh run on 30 to 400 nodes, with no pick log or catalog. A seed draws one or two kinds of fault around a quake: crashes or
-pauses of role holders, partitions, one-way or flapping links, clock steps, roster skew, or damage and an aftershock. Links lose, duplicate and reorder
-up to 5% of the datagrams. From seed 1,000,000,000 on, one of the faults is a failure of single links: between the holders of two roles, between
-up to 30% of all pairs, or between two sides that only the gateways join. From seed 2,000,000,000 on, it is between nodes and their aggregators.
-The checker counts such a network as connected, unless a partition then leaves no path between some of its members.
-Seeds from 3,000,000,000 on have no such failure, but three or four faults, up to 40% wrong clocks, and aftershocks from 10 s instead of 35 s.
-From 4,000,000,000 on, all nodes are offline, paused or split into threes until 2 to 24 s after the first P, with at most one further fault.
-From 5,000,000,000 on, there are up to two faults on [home links](simulation.md#home-links). Where a partition leaves a side without a reachable member, its symmetric
-routers count as isolated. From 6,000,000,000 on, each seed runs the scenario `disaster` on 40 to 200 nodes, with good links if the seed is odd.
-
-| Option | Effect |
-|---|---|
-| `--operations` | Roster changes, swarms and partitions of days |
-| `--nodes-per-core`, `--slowdown`, `--dense-nodes` | [Charges CPU time](failover.md#measuring-it), also at city density |
-| `--seed-file tests/mesh/regression_seeds.txt` | Adds the seeds that once failed, as CI does. Those that still fail are in `failing_seeds.txt`. |
-| `--output FILE`, `--results FILE...` | Divides a range among machines, and combines their results |
-
-### Strong shaking
-
-```sh
-./run python benchmarks/strong_shaking.py 0 20     # first seed and count, for each family
-```
-
-This checks that strong shaking always alarms, whichever event ID it has. It uses the generated ground motion, and the alarm areas that receivers got. A node
-or subscriber that shakes at intensity IV is due an alarm once half of its eight nearest connected sites within 15 km, which must include a quorum, have reached
-4.5. A live version must then forecast IV at its position within 3.5 s. An alarm also serves a quake whose P wave follows within 30 s. None is due where
-only four connected nodes lie within 15 km of the receiver and all have picked, but not as one wave, since promise 2 then forbids an alert.
-
-| `--family` | Sequence |
-|---|---|
-| `pair` | An M3 to M5.5, and an M5 to M6.8 up to 45 s later |
-| `swarm` | Six quakes within 90 s and 5 km, two of them over M5 |
-| `two-towns` | A small quake under one town, and an M5 to M6.3 up to 25 s later under another, 50 km away |
-| `slow-rupture` | An M7.5 to M8.3 at 30 to 120 km, or subevents that grow as they approach from 250 km |
-| `damage` | A main shock cuts the power of 30 to 70% of the nodes, and an aftershock follows. |
-| `faults` | The random schedules above. It runs only on request. |
-
-## Not covered
-
-- A failing disk under the catalog, and PostgreSQL during the operations.
-- Real home routers, stolen keys, invalid input and unattended upgrades, which have their own tests.
-- Quakes below M4, which no campaign draws.
