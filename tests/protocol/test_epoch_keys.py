@@ -1,5 +1,7 @@
 """A restored server has given the index of member 5 to another key, and index 12 to that member."""
 
+from copy import copy
+
 import pytest
 from msgspec.structs import replace
 
@@ -9,6 +11,10 @@ from quakemesh.protocol.certificates import verify_public_certificate
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.epoch_keys import build_key_ids
 from quakemesh.protocol.key_directory import KeyDirectory
+from quakemesh.protocol.links import apply_links
+from quakemesh.protocol.redaction import redact_certificate
+from quakemesh.protocol.roster_header import RosterTimeline
+from quakemesh.protocol.versions import compute_next_version
 from support.protocol.signing import (
     INITIAL_EPOCH,
     NETWORK_KEY,
@@ -19,6 +25,7 @@ from support.protocol.signing import (
     sign_certificate,
     sign_epoch_change,
     sign_evidence,
+    sign_links,
     sign_roster,
 )
 
@@ -64,3 +71,51 @@ def test_appointed_key_must_belong_to_a_member(members):
 def test_votes_sign_the_key_ids(key_ids):
     with pytest.raises(VerificationError):
         EpochChain(sign_roster(build_members())).add_change(replace(CHANGE, key_ids=key_ids))
+
+
+def build_recovered_chain(*revoked_indexes):
+    members = [*build_members(), build_member(5)]
+    members[5] = build_member(NEW_OWNER)
+    for index in revoked_indexes:
+        members[index] = replace(members[index], is_revoked=True)
+    roster = sign_roster(members, timeline=RosterTimeline(former_indexes=((12, 5),)))
+    return EpochChain(KeyDirectory.from_bytes(roster.export_key_directory(), NETWORK_KEY))
+
+
+def sign_emergency_alert(members=(5, 6, 7, 8, 9), signers=None):
+    alert = build_alert(
+        "b", evidence=sign_evidence((5, 6, 7, 8)), version=compute_next_version(0, "active", True)
+    )
+    return sign_certificate(
+        alert, Epoch(0, members, True), get_key=lambda index: derive_key((signers or {}).get(index, index))
+    )
+
+
+@pytest.mark.parametrize("convert", [copy, redact_certificate], ids=["whole", "redacted"])
+def test_emergency_alert_verifies_under_the_former_index_of_its_voter(convert):
+    verify_public_certificate(build_recovered_chain(), convert(sign_emergency_alert()))
+
+
+def test_emergency_alert_under_a_former_index_can_be_linked_under_the_present_ones():
+    links = sign_links(("a", "b"))
+    linked = redact_certificate(apply_links(sign_emergency_alert(), links))
+    assert linked.link_proof is not None
+    verify_public_certificate(build_recovered_chain(), linked)
+    forged_links = sign_links(("a", "b"), get_key=lambda index: derive_key(index + 1))
+    with pytest.raises(VerificationError):
+        verify_public_certificate(build_recovered_chain(), apply_links(sign_emergency_alert(), forged_links))
+
+
+@pytest.mark.parametrize(
+    ("members", "signers", "revoked_indexes"),
+    [
+        pytest.param((5, 12, 7, 8, 9), {12: 5}, (), id="one key at both indexes"),
+        pytest.param((5, 6, 7, 8, 9), {5: 10}, (), id="another member's key"),
+        pytest.param((5, 6, 7, 8, 9), {}, (12, 6), id="revoked voters"),
+        pytest.param((5, 0, 1), {}, (), id="two voters"),
+    ],
+)
+def test_former_index_gives_no_further_vote(members, signers, revoked_indexes):
+    certificate = redact_certificate(sign_emergency_alert(members, signers))
+    with pytest.raises(VerificationError):
+        verify_public_certificate(build_recovered_chain(*revoked_indexes), certificate)

@@ -22,7 +22,7 @@ from quakemesh.protocol.alerts import (
 )
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.event_ids import get_event_time
-from quakemesh.protocol.key_directory import KeysAtTime, KeySource, Revocations
+from quakemesh.protocol.key_directory import KeyDirectory, KeysAtTime, KeySource, Revocations
 from quakemesh.protocol.keys import verify_value
 from quakemesh.protocol.links import apply_links, remove_links, verify_batch
 from quakemesh.protocol.picks import Pick, verify_pick
@@ -144,10 +144,29 @@ def has_authority(roster: Roster, certificate: Certificate) -> bool:
 
 def verify_public_certificate(chain: EpochChain, certificate: Certificate) -> None:
     """The check of a subscriber, which has no positions, and relies on its gateway for the evidence."""
-    _verify_votes(chain, certificate)
+    try:
+        _verify_public_signatures(chain, certificate)
+    except VerificationError:
+        # Any members can form an emergency epoch, so their indexes grant nothing, unless they are too few.
+        if not (
+            certificate.epoch.emergency
+            and _count_voters(certificate) > COMMITTEE_SIZE // 2
+            and isinstance(chain.keys, KeyDirectory)
+            and chain.keys.former_indexes
+        ):
+            raise
+        _verify_public_signatures(chain, certificate, EpochChain(chain.keys.restore_former_indexes()))
+
+
+def _verify_public_signatures(
+    chain: EpochChain, certificate: Certificate, signer_chain: EpochChain | None = None
+) -> None:
+    """`signer_chain` replaces `chain` for the alert's votes and evidence, but not for a `link_proof`."""
+    signer_chain = signer_chain or chain
+    _verify_votes(signer_chain, base := _verify_link_proof(chain, certificate))
     # Revoked keys can sign any date, so they speak only for the events that began while they were valid.
     keys = KeysAtTime(chain.keys, _get_latest_event_time(certificate.alert))
-    if _are_signers_revoked(keys, certificate):
+    if _are_signers_revoked(KeysAtTime(signer_chain.keys, keys.time), base):
         raise VerificationError(
             f"event {certificate.alert.event_id} has too few signers that are not revoked"
         )
@@ -156,13 +175,17 @@ def verify_public_certificate(chain: EpochChain, certificate: Certificate) -> No
     if (proof := certificate.link_proof) and not have_links_authority(chain, proof.links, keys):
         raise VerificationError(f"event {certificate.alert.event_id} was linked by revoked members")
     if certificate.alert.redaction is None or certificate.alert.evidence:
-        verify_alert(chain.keys, certificate.alert, certificate.epoch)
+        verify_alert(signer_chain.keys, certificate.alert, certificate.epoch)
         return
     _verify_fields(certificate.alert, certificate.epoch)
     # With no picks to forge, one gateway could otherwise name itself an emergency epoch.
-    voter_count = len({vote.node_index for vote in certificate.votes})
+    voter_count = _count_voters(certificate)
     if voter_count <= COMMITTEE_SIZE // 2 and not has_regular_majority(certificate, chain.current):
         raise VerificationError(f"a redacted emergency certificate has only {voter_count} voters")
+
+
+def _count_voters(certificate: Certificate) -> int:
+    return len({vote.node_index for vote in certificate.votes})
 
 
 def _are_signers_revoked(keys: Revocations, certificate: Certificate) -> bool:
@@ -193,14 +216,18 @@ def _verify_operator_signature(keys: KeySource, certificate: Certificate, signat
     verify_value(network_keys[number], ORDER_DOMAIN, get_signed_value(alert), signature)
 
 
+def _verify_link_proof(chain: EpochChain, certificate: Certificate) -> Certificate:
+    """Return the version from which `certificate` is derived, or itself if it has no `link_proof`."""
+    if (proof := certificate.link_proof) is None:
+        return certificate
+    verify_links(chain, proof.links)
+    if apply_links(base := remove_links(certificate), proof.links) != certificate:
+        raise VerificationError(f"the version of event {base.alert.event_id} contradicts its link_proof")
+    return base
+
+
 def _verify_votes(chain: EpochChain, certificate: Certificate) -> None:
-    if (proof := certificate.link_proof) is not None:
-        verify_links(chain, proof.links)
-        linked, certificate = certificate, remove_links(certificate)
-        if apply_links(certificate, proof.links) != linked:
-            raise VerificationError(
-                f"the version of event {linked.alert.event_id} contradicts its link_proof"
-            )
+    certificate = _verify_link_proof(chain, certificate)
     if certificate.operator_signature is not None:
         _verify_operator_signature(chain.keys, certificate, certificate.operator_signature)
         return

@@ -9,6 +9,9 @@ from quakemesh.protocol.alerts import Epoch, KeyIds
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import Signature
 
+_INVALID_KEY = bytes(32)
+"""libsodium refuses every signature of this point, whose order is 4."""
+
 
 class Revocations(Protocol):
     def is_revoked(self, node_index: int) -> bool: ...
@@ -80,6 +83,8 @@ class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
     rotation_times: dict[int, float] = {}
     """When each retired network key got its successor, by the number of rotations before it."""
     root_key_ids: tuple[KeyIds, ...] = ()
+    former_indexes: tuple[tuple[int, int], ...] = ()
+    """See `RosterTimeline.former_indexes`."""
 
     @classmethod
     def from_bytes(cls, data: bytes, network_key: bytes) -> Self:
@@ -93,6 +98,25 @@ class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
             network_key, directory.roster_version, "key directory", content, signature
         )
         return directory
+
+    def restore_former_indexes(self) -> Self:
+        """Return the directory with each recovered member at its former index, and at no other."""
+        moves = {
+            former: present for present, former in dict(self.former_indexes).items() if former < len(self)
+        }
+        keys = self.public_keys.copy()
+        for present_index in moves.values():
+            keys[present_index] = _INVALID_KEY
+        for former_index, present_index in moves.items():
+            keys[former_index] = self.public_keys[present_index]
+        times = {
+            index: self.revocation_times.get(moves.get(index, index), 0.0)
+            for index in {*self.revoked_indexes, *moves}
+            if self.is_revoked(moves.get(index, index))
+        }
+        return msgspec.structs.replace(
+            self, public_keys=keys, revoked_indexes=tuple(times), revocation_times=times, former_indexes=()
+        )
 
     def __len__(self) -> int:
         return len(self.public_keys)

@@ -489,6 +489,7 @@ def _build_key_directory(
         dict(timeline.revocation_times),
         dict(timeline.rotation_times),
         header.root_key_ids,
+        timeline.former_indexes,
     )
-    fields = msgspec.structs.astuple(directory)
+    fields = msgspec.structs.astuple(directory)[: None if timeline.former_indexes else -1]
     return fields if format_version else fields[: 7 if header.root_epochs and not has_node_ids else 6]
