@@ -18,7 +18,9 @@ def enable_join_page(network, settings="", url=None):
     """Append the `[join]` table, with the further lines `settings`, and return the page's URL."""
     url = url or f"{network.settings.registrar.url}/join"
     path = network.directory / "network.toml"
-    table = f'\n[join]\nurl = "{url}"\nlatitude = 37.8\nlongitude = -122.2\n{settings}\n'
+    (copy_directory := network.directory.with_name("application-copies")).mkdir(exist_ok=True)
+    table = f'\n[join]\nurl = "{url}"\nlatitude = 37.8\nlongitude = -122.2\n'
+    table += f'copy_directory = "{copy_directory}"\n{settings}\n'
     staged_path = path.with_suffix(".new")
     staged_path.write_text(path.read_text().partition("\n[join]")[0] + table)
     staged_path.replace(path)

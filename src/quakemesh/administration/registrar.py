@@ -18,6 +18,7 @@ from cachetools.func import ttl_cache
 from quakemesh.administration.checkpoints import fetch_checkpoints
 from quakemesh.administration.enrollment_protocol import ENROLLMENT_PATH, MESSAGE_BYTES_MAX
 from quakemesh.administration.invitations import redeem_code
+from quakemesh.administration.join.copies import restore_copies
 from quakemesh.administration.join.routes import add_join_routes
 from quakemesh.administration.monitoring import add_monitoring
 from quakemesh.administration.network import Network
@@ -50,6 +51,7 @@ async def run_registrar(network: Network) -> None:
     """Serve until cancelled."""
     config = network.settings.registrar
     network.read_signing_key()  # Fail at start-up, not at the first publication.
+    await asyncio.to_thread(restore_copies, network)
     app = web.Application(client_max_size=_ROSTER_DELTA_BYTES_MAX, middlewares=[_refuse_invalid_request])
     app[_NETWORK] = network
     app.add_routes(

@@ -230,6 +230,30 @@ async def test_restore_keeps_the_applications_and_recovers_later_approvals_from_
     assert read_rows(root / "codes.csv")[0]["contact"] == "host0@example.org"
 
 
+async def test_applications_since_the_backup_outlive_the_disk_unless_they_were_erased(organizer):
+    url, root = enable_join_page(organizer.network), organizer.root
+    organizer.run_command("backup", root / "backup", standard_input=PASSPHRASE_INPUT)
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        node_ids = await submit_applications(url, *map(build_submission, range(3)))
+    organizer.run_command("erase", node_ids[0])
+    (organizer.network.settings.join.copy_directory / "host-damaged.json").write_bytes(b"\xff{")
+    shutil.rmtree(organizer.directory)
+    organizer.run_command("restore", root / "backup", "--no-roster", standard_input=PASSPHRASE_INPUT)
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        assert await submit_applications(url, build_submission(1)) == [node_ids[1]]
+    assert sorted(list_ids(organizer)) == sorted(node_ids[1:])
+
+
+async def test_application_is_not_confirmed_without_its_copy_and_a_new_disk_is_filled(organizer):
+    url, directory = enable_join_page(organizer.network), organizer.network.settings.join.copy_directory
+    directory.rmdir()
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        assert (await post_application(url, build_submission()))[0] == 503
+    directory.mkdir()
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        assert [path.stem for path in directory.iterdir()] == list_ids(organizer) != []
+
+
 async def test_registry_without_the_table_accepts_applications(organizer, url):
     with contextlib.closing(sqlite3.connect(organizer.network.registry_file, timeout=60)) as connection:
         connection.execute("DROP TABLE applications")

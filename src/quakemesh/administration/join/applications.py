@@ -82,6 +82,10 @@ def _sanitize_text(text: str) -> str:
     return normalize_text(re.sub(r';(?=[=+\-@"])', "; ", "".join(characters)))
 
 
+def _compute_digest(submission: Submission) -> bytes:
+    return hashlib.blake2b(msgspec.json.encode(submission), digest_size=16).digest()
+
+
 class ApplicationTable:
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._connection = connection
@@ -90,9 +94,7 @@ class ApplicationTable:
 
     def add_submission(self, submission: Submission) -> str:
         """Return its `node_id`. A repeated submission, as after a lost response, gets the same one."""
-        content = msgspec.json.encode(submission)
-        digest = hashlib.blake2b(content, digest_size=16).digest()
-        if known_applications := self._select_applications("digest = ?", digest):
+        if known_applications := self._select_applications("digest = ?", _compute_digest(submission)):
             return known_applications[0].node_id
         query = f"SELECT count(*) FROM applications WHERE {_STATE_EXPRESSION} = 'pending'"
         if self._connection.execute(query).fetchone()[0] >= PENDING_COUNT_MAX:
@@ -100,11 +102,16 @@ class ApplicationTable:
         # Random, because a counter would repeat after a restore, and a digest would let members test guesses.
         while self.find_by_id(node_id := f"host-{secrets.token_hex(_ID_BYTES)}"):
             pass
-        self._connection.execute(
-            "INSERT INTO applications VALUES (?, ?, ?, NULL, ?)",
-            (node_id, digest, time.time(), content.decode()),
-        )
+        self.insert_application(Application(node_id, "pending", time.time(), submission))
         return node_id
+
+    def insert_application(self, application: Application) -> None:
+        """Do nothing if its ID or its submission is stored."""
+        digest, content = _compute_digest(application.submission), msgspec.json.encode(application.submission)
+        self._connection.execute(
+            "INSERT OR IGNORE INTO applications VALUES (?, ?, ?, NULL, ?)",
+            (application.node_id, digest, application.received_time, content.decode()),
+        )
 
     def find_by_id(self, node_id: str) -> Application | None:
         return next(iter(self._select_applications("node_id = ?", node_id)), None)
@@ -112,15 +119,17 @@ class ApplicationTable:
     def list_applications(self, state: State) -> list[Application]:
         return self._select_applications("state = ? ORDER BY rowid", state)
 
-    def save_rejections(self, node_ids: Iterable[str]) -> None:
-        """Only the latest `REJECTED_COUNT_MAX` rejected applications are kept."""
+    def save_rejections(self, node_ids: Iterable[str]) -> list[str]:
+        """Only the latest `REJECTED_COUNT_MAX` rejected applications are kept. Return the others' IDs."""
         rows = [(time.time(), node_id) for node_id in node_ids]
         self._connection.executemany("UPDATE applications SET rejected_time = ? WHERE node_id = ?", rows)
-        self._connection.execute(
-            "DELETE FROM applications WHERE rowid IN (SELECT rowid FROM applications"
-            f" WHERE {_STATE_EXPRESSION} = 'rejected' ORDER BY rejected_time DESC LIMIT -1 OFFSET ?)",
+        excess_rows = self._connection.execute(
+            "SELECT node_id FROM applications"
+            f" WHERE {_STATE_EXPRESSION} = 'rejected' ORDER BY rejected_time DESC LIMIT -1 OFFSET ?",
             (REJECTED_COUNT_MAX,),
         )
+        self.delete_applications(deleted_ids := [node_id for (node_id,) in excess_rows])
+        return deleted_ids
 
     def delete_applications(self, node_ids: Iterable[str]) -> None:
         self._connection.executemany("DELETE FROM applications WHERE node_id = ?", zip(node_ids))

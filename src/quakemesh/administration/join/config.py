@@ -21,6 +21,8 @@ class JoinConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """How hosts reach the page."""
     latitude: Latitude
     longitude: Longitude
+    copy_directory: Path
+    """On another disk than the registry. An application is confirmed only when it is stored in both."""
     radius_km: Annotated[float, msgspec.Meta(gt=0, le=2000)] = 50.0
     is_open: bool = True
     client_applications_per_hour: Annotated[int, msgspec.Meta(ge=1)] = 30

@@ -127,11 +127,12 @@ def _build_station(application: Application, index: StationIndex) -> Station:
     return Station(node_id, site_id, submission.latitude, submission.longitude, elevation_m)
 
 
-def reject_applications(registry: Registry, node_ids: Sequence[str]) -> None:
+def reject_applications(registry: Registry, node_ids: Sequence[str]) -> list[str]:
+    """Return the IDs of the earlier rejected applications that this deletes."""
     for node_id in node_ids:
         if get_application(registry, node_id).state == "approved":
             raise InputError(
                 f"{node_id!r} is already a member; use `quakemesh network revoke`. Nothing was rejected."
             )
-    registry.applications.save_rejections(node_ids)
     registry.log_action(f"reject {len(node_ids)} applications")
+    return registry.applications.save_rejections(node_ids)

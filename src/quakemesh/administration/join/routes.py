@@ -14,6 +14,8 @@ import quakemesh.web
 from quakemesh.administration.join.applications import ApplicationLimitError, Submission, decode_submission
 from quakemesh.administration.join.boot_file import BOOT_FILE_NAME, CODE_PLACEHOLDER, format_boot_file
 from quakemesh.administration.join.config import JoinConfig
+from quakemesh.administration.join.copies import save_copy
+from quakemesh.administration.join.review import get_application
 from quakemesh.administration.network import Network
 from quakemesh.errors import InputError
 from quakemesh.gateway.client_address import get_client_network
@@ -104,7 +106,7 @@ class _JoinPage:
         return web.FileResponse(path, headers={"Content-Type": "application/geo+json"})
 
     async def accept_application(self, request: web.Request) -> web.Response:
-        """Answer 201 only after the application is on the disk."""
+        """Answer 201 only after the application is on both disks."""
         config = self._get_config()
         if not config.is_open:
             raise web.HTTPForbidden(text="the network accepts no applications at present")
@@ -115,7 +117,7 @@ class _JoinPage:
         self._take_quota(get_client_network(request), config.client_applications_per_hour)
         try:
             async with self._write_lock:
-                node_id = await asyncio.to_thread(self._save_submission, submission)
+                node_id = await asyncio.to_thread(self._save_submission, submission, config)
         except ApplicationLimitError:
             _logger.warning("refused an application: approve or reject the pending ones")
             raise web.HTTPServiceUnavailable(text="too many applications await review; try later") from None
@@ -138,9 +140,11 @@ class _JoinPage:
         for bucket in buckets:
             bucket.take_token(now)
 
-    def _save_submission(self, submission: Submission) -> str:
+    def _save_submission(self, submission: Submission, config: JoinConfig) -> str:
         with self._network.open_registry("registrar") as registry:
-            return registry.applications.add_submission(submission)
+            application = get_application(registry, registry.applications.add_submission(submission))
+        save_copy(config.copy_directory, application)
+        return application.node_id
 
 
 def _create_hourly_bucket(count_per_hour: int) -> TokenBucket:

@@ -7,6 +7,7 @@ import typer
 
 from quakemesh.administration.join import review
 from quakemesh.administration.join.applications import Application, State
+from quakemesh.administration.join.copies import delete_copies
 from quakemesh.administration.network import Network
 from quakemesh.cli.network.options import (
     AllowDistant,
@@ -88,7 +89,8 @@ def reject_applications(
     network = Network(directory)
     applications = _select_applications(network, node_ids, selection_file, selects_all)
     with network.open_registry() as registry:
-        review.reject_applications(registry, [application.node_id for application in applications])
+        rejected_ids = [application.node_id for application in applications]
+        delete_copies(network, review.reject_applications(registry, rejected_ids))
     print(f"Applications rejected: {len(applications)}. `applications --state rejected` lists them.")
 
 
@@ -101,7 +103,9 @@ def erase_applications(
         raise InputError("expected node IDs or --file")
     applications = _select_applications(network, node_ids, selection_file, False)
     with network.open_registry() as registry:
-        registry.applications.delete_applications(application.node_id for application in applications)
+        erased_ids = [application.node_id for application in applications]
+        registry.applications.delete_applications(erased_ids)
+        delete_copies(network, erased_ids)
         registry.log_action(f"erase {len(applications)} applications")
     print(f"Applications erased: {len(applications)}. Earlier backups still hold them.")
 
