@@ -115,7 +115,7 @@ def measure_map(
 
     def add_map(solution: Solution, reports: dict[int, PeakReport], now: float) -> None:
         sites = reduce_to_sites(
-            merge_reports(cluster.roster, stations, solution, [*reports.items()], {}, now), stations
+            merge_reports(cluster.roster, stations, solution, [*reports.items()], lambda _: {}, now), stations
         )
         maps[now - START_TIME] = solution, sites, build_grid(solution, sites, *positions)
 
@@ -136,6 +136,7 @@ def measure_map(
         predict_shaking(solution, grid.latitude[cell], grid.longitude[cell]).intensity for cell in used_cells
     ]
     print(f"M{magnitude}, seed {seed}: true intensities {truth.min():.1f} to {truth.max():.1f}")
+    print(f"  datagrams for each node: {cluster.network.sent_counts.total() / node_count:.0f}")
     print(f"  the last source forecast alone: {_describe_errors(forecast - truth)}")
     errors = compute_intensity(sites.peak) - compute_intensity(true_peaks[sites.node_index])
     print(f"  measured sites at the end: {_describe_errors(errors[sites.is_measured])}")

@@ -53,6 +53,14 @@ async def test_uploads_wait_for_a_full_queue(network, monkeypatch):
     assert await network.fetch_pick_keys() == network.get_pick_keys(picks)
 
 
+async def test_certificate_does_not_wait_behind_a_backlog_of_picks(network, monkeypatch):
+    monkeypatch.setattr(uploads, "answer_member", None)
+    monkeypatch.setattr(uploads, "QUEUED_COST_MAX", 0)
+    monkeypatch.setattr(uploads, "_COMMIT_WAIT_S_MAX", 0.01)
+    await network.upload_records(0, certificates=[network.build_certificate("a")])
+    assert (await network.send_request("/v1/events/a/shaking"))[0] == 200
+
+
 async def test_connections_wait_for_a_paused_worker_beyond_the_size_of_its_channel(network, monkeypatch):
     queued_descriptors = []
     monkeypatch.setattr(uploads, "answer_member", None)

@@ -80,15 +80,23 @@ class _Pipe(Generic[_MessageT]):
     ) -> None:
         self._reader, self.writer = reader, writer
         self._decode = msgspec.msgpack.Decoder(message_type).decode
+        self._unsent = bytearray()
 
     async def read_message(self) -> _MessageT:
         (length,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
         return cast(_MessageT, self._decode(await self._reader.readexactly(length)))
 
     def write_message(self, message: object) -> None:
+        """The messages of one iteration of the event loop share a system call."""
+        if not self._unsent:
+            asyncio.get_running_loop().call_soon(self._flush_messages)
+        data = msgspec.msgpack.encode(message)
+        self._unsent += _LENGTH.pack(len(data)) + data
+
+    def _flush_messages(self) -> None:
+        data, self._unsent = self._unsent, bytearray()
         if not self.writer.is_closing():
-            data = msgspec.msgpack.encode(message)
-            self.writer.write(_LENGTH.pack(len(data)) + data)
+            self.writer.write(data)
 
 
 class UploadWorkers:
@@ -151,6 +159,7 @@ class UploadWorkers:
             count = min(_WORKER_COUNT_MAX, core_count - _RESERVED_CORE_COUNT)
         if count <= 0:
             return
+        configure_collector()  # Full collections would take a quarter of this process's time after a quake.
         self._channel, child_channel = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         with self._channel, child_channel:
             try:

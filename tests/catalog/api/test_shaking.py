@@ -86,7 +86,9 @@ def test_upload_clears_a_silent_node_only_if_it_follows_the_missing_update(tmp_p
         "a", origin_time, origin_time + 30, np.array([(0, 2.0, 13, OVERDUE)], PEAK_ROW).tobytes()
     )
     contacts = {0: round(1000 * (origin_time + contact_s))}
-    peaks = merge_reports(roster, roster.stations, SOLUTION, [(1, report)], contacts, origin_time + 31)
+    peaks = merge_reports(
+        roster, roster.stations, SOLUTION, [(1, report)], lambda _: contacts, origin_time + 31
+    )
     assert np.isfinite(peaks.silence_time[0]) == is_silent
 
 

@@ -91,7 +91,10 @@ class UploadService:
         """None is an invalid upload. A refusal would cost a second request, so a full queue is waited for."""
         if upload is None:
             raise self._count_refusal("invalid", web.HTTPForbidden())
-        if self._queued_cost >= QUEUED_COST_MAX or self._admission_lock.locked():
+        # A quake has no map until its certificate is stored, and few members upload those.
+        if not upload.certificates and (
+            self._queued_cost >= QUEUED_COST_MAX or self._admission_lock.locked()
+        ):
             try:
                 async with asyncio.timeout(_COMMIT_WAIT_S_MAX), self._admission_lock:
                     while self._queued_cost >= QUEUED_COST_MAX:

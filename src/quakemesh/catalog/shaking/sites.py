@@ -1,7 +1,8 @@
 """Merges the associators' peak reports and the recordings into one peak for each site."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Self
 
 import msgspec
@@ -71,9 +72,8 @@ def select_site_peaks(connection: sa.Connection, roster: Roster, event: Event, n
     stations, event_ids = merge_stations(event_roster, roster), (event.event_id, *event.linked_event_ids)
     rows = connection.execute(sa.select(peak_reports).where(peak_reports.c.event_id.in_(event_ids)))
     reports = [(row.node_index, msgspec.msgpack.decode(row.report, type=PeakReport)) for row in rows]
-    is_later = nodes.c.contact_time_ms > round(1000 * event.solution.origin_time)
-    contacts = connection.execute(sa.select(nodes.c.node_index, nodes.c.contact_time_ms).where(is_later))
-    peaks = merge_reports(event_roster, stations, event.solution, reports, dict(contacts.all()), now)
+    select_contacts = partial(_select_contact_times, connection, event.solution.origin_time)
+    peaks = merge_reports(event_roster, stations, event.solution, reports, select_contacts, now)
     recorded = {
         index: peak for index, peak in select_peaks(connection, event).items() if index < len(peaks.peak)
     }
@@ -85,12 +85,22 @@ def select_site_peaks(connection: sa.Connection, roster: Roster, event: Event, n
     return reduce_to_sites(peaks, stations)
 
 
+def _select_contact_times(
+    connection: sa.Connection, start_time: float, node_indexes: list[int]
+) -> dict[int, int]:
+    # A list of bound parameters could exceed the database's limit.
+    is_listed = nodes.c.node_index.in_(sa.bindparam("indexes", node_indexes, literal_execute=True))
+    is_later = nodes.c.contact_time_ms > round(1000 * start_time)
+    statement = sa.select(nodes.c.node_index, nodes.c.contact_time_ms).where(is_listed, is_later)
+    return dict(connection.execute(statement).all())
+
+
 def merge_reports(
     roster: Roster,
     stations: StationTable,
     solution: Solution,
     reports: Sequence[tuple[int, PeakReport]],
-    contact_times_ms: Mapping[int, int],
+    select_contact_times_ms: Callable[[list[int]], Mapping[int, int]],
     now: float,
 ) -> SitePeaks:
     """Return a row for each node, whose peak can be 0. A report counts only in its sender's district."""
@@ -128,8 +138,10 @@ def merge_reports(
     )
     peaks *= np.where(~is_measured & (end_times < s_times), s_peaks / p_peaks, 1.0)
     silence_times = np.where(is_lost & (peaks > 0), end_times, np.nan)
-    for index in np.flatnonzero(np.isfinite(silence_times)).tolist():
-        if contact_times_ms.get(index, 0) > 1000 * due_times.item(index):
+    for index, time_ms in select_contact_times_ms(
+        np.flatnonzero(np.isfinite(silence_times)).tolist()
+    ).items():
+        if time_ms > 1000 * due_times.item(index):
             silence_times[index] = np.nan
     return SitePeaks(
         np.arange(count), stations.latitude, stations.longitude, peaks, is_measured, silence_times
