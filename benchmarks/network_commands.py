@@ -3,7 +3,6 @@
 import contextlib
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -18,8 +17,8 @@ from quakemesh.http.client import send_request
 from quakemesh.node.status import fetch_status
 from quakemesh.simulation.city import generate_city
 from support.ports import find_free_port
+from support.processes import COMMAND, open_process
 
-COMMAND = (sys.executable, "-m", "quakemesh")
 STARTUP_TIMEOUT_S = 60
 
 
@@ -40,13 +39,13 @@ class Run:
 
     @contextlib.contextmanager
     def start_service(self, label, command_line, is_ready):
-        command = [*COMMAND, *command_line.split()]
-        with subprocess.Popen(command, cwd=self.directory, stderr=subprocess.DEVNULL) as process:
-            try:
-                self.measure_wait(label, process, is_ready)
-                yield process
-            finally:
-                process.terminate()
+        with open_process(
+            *COMMAND, *command_line.split(), cwd=self.directory, stderr=subprocess.DEVNULL
+        ) as process:
+            self.measure_wait(label, process, is_ready)
+            yield process
+            process.terminate()
+            process.wait()
 
     def measure_wait(self, label, process, is_ready):
         start_time = time.perf_counter()

@@ -42,10 +42,10 @@ from quakemesh.simulation.pick_generator.quakes import Crust, generate_quake_pic
 from quakemesh.simulation.quake import Quake
 from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ, WaveformGenerator
 from support.ports import find_free_port
+from support.processes import COMMAND, open_process
 from support.protocol.signing import NETWORK_KEY, NETWORK_SIGNING_KEY, derive_key, sign_roster
 from support.waiting import cancel_task, wait_for_port, wait_until
 
-COMMAND = (sys.executable, "-m", "quakemesh")
 HOST = "127.0.0.1"
 COUNTS_PER_M_S2 = 400_000
 BLOCK_SAMPLE_COUNTS = {"raspberry-shake": 25, "stdin": 2}
@@ -84,7 +84,8 @@ class NodeProcess:
 
     def read_usage(self):
         """Return the CPU seconds and the bytes written to storage, which include those of the text log."""
-        return np.array([sum(self.process.cpu_times()[:2]), self.process.io_counters().write_bytes])
+        process = psutil.Process(self.process.pid)
+        return np.array([sum(process.cpu_times()[:2]), process.io_counters().write_bytes])
 
     def read_memory_mib(self):
         """Return the RSS, its peak since start-up, and its private part, which no file backs."""
@@ -111,9 +112,7 @@ class NodeProcess:
 
 
 def start_command(stack, directory, *arguments, **options):
-    process = stack.enter_context(psutil.Popen([*COMMAND, *arguments], cwd=directory, **options))
-    stack.callback(process.terminate)
-    return process
+    return stack.enter_context(open_process(*COMMAND, *arguments, cwd=directory, **options))
 
 
 def select_roles(roster):

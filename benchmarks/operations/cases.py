@@ -11,10 +11,10 @@ from functools import partial
 
 from benchmarks.operations import procedures
 from benchmarks.operations.faults import kill_machines, partition_network, pause_machines, withhold_roster
-from benchmarks.operations.machines import wait_until
 from benchmarks.operations.procedures import choose_nodes, restart_machines
 from benchmarks.operations.record import ROSTER_SPREAD_S, count_epoch_changes
 from quakemesh.seismology.types import PICK_AGE_S_MAX
+from support.waiting import poll_until
 
 _SWARM_DURATION_S = 440.0
 _PARTITION_DURATION_S = 360.0
@@ -84,7 +84,7 @@ async def restore_after_revocation(pilot):
         await pilot.wait_for_quakes(2)
         leader, *_, member = await pilot.find_committee()
         async with kill_machines(pilot, [member]):
-            await wait_until(partial(count_epoch_changes, leader), "a new epoch", _REPLACEMENT_TIMEOUT_S)
+            await poll_until(partial(count_epoch_changes, leader), "a new epoch", _REPLACEMENT_TIMEOUT_S)
         await pilot.wait_for_quakes(1)
         await procedures.revoke_nodes(pilot, [leader])
         await pilot.wait_for_quakes(2)
@@ -142,7 +142,7 @@ async def upgrade_release(pilot):
             start_time = time.time()
             await restart_machines(pilot, pilot.list_machines("node", "gateway", "subscribe"), signal.SIGTERM)
             for gateway in gateways:
-                await wait_until(partial(_can_warn, gateway), f"can_warn of {gateway.name}")
+                await poll_until(partial(_can_warn, gateway), f"can_warn of {gateway.name}")
             _logger.info("the network could not warn for %.1f s", time.time() - start_time)
         await pilot.wait_for_quakes(2)
     await procedures.send_drill(pilot)

@@ -3,7 +3,7 @@
 import logging
 import signal
 import time
-from contextlib import asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager
 
 from quakemesh.simulation.checker.history import CATALOG_ID, Outage, Partition
 
@@ -20,14 +20,11 @@ async def kill_machines(pilot, machines, signal_number=signal.SIGKILL):
 @asynccontextmanager
 async def pause_machines(pilot, machines):
     _logger.info("pause %s", [machine.name for machine in machines])
-    start_time, processes = time.time(), {machine: machine.process for machine in machines}
-    for machine, process in processes.items():
-        process.send_signal(signal.SIGSTOP)
-        machine.process = None
-    yield
-    for machine, process in processes.items():
-        process.send_signal(signal.SIGCONT)
-        machine.process = process
+    start_time = time.time()
+    with ExitStack() as stack:
+        for machine in machines:
+            stack.enter_context(machine.pause_process())
+        yield
     pilot.record.outages += [Outage(machine.name, "pause", start_time, time.time()) for machine in machines]
     _logger.info("resumed")
 

@@ -6,28 +6,24 @@ import logging
 import math
 import random
 import signal
-import subprocess
 import time
-import tomllib
 from functools import partial
 
-import tomli_w
 from msgspec.structs import replace
 
-from benchmarks.operations.machines import Firewall, Machine, TrialError, wait_until
+from benchmarks.operations.firewall import BASE_PORT, Firewall
 from benchmarks.operations.record import ROSTER_POLL_INTERVAL_S, Command, Placement, Publication, Record
 from benchmarks.operations.world import World
 from quakemesh.catalog.client import fetch_events
-from quakemesh.formats.stations_csv import write_stations
-from quakemesh.protocol.roster import read_roster
-from quakemesh.simulation.checker.history import CATALOG_ID, Outage
-from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ
+from quakemesh.simulation.checker.history import Outage
+from support.pilot.launcher import Launcher
+from support.pilot.machine import PilotError
+from support.waiting import poll_until
 
 _GATEWAY_COUNT = 2
 _WARM_UP_S = 15.0
 _ALERT_DELAY_S = 4.0
 _EVENT_POLL_INTERVAL_S = 2.0
-_SENSOR_TABLE = {"kind": "stdin", "sample_rate_hz": SAMPLE_RATE_HZ, "counts_per_m_s2": 1}
 _SIREN_TABLE = {
     "command": ["sh", "-c", 'exec date "+%s.%N $QUAKEMESH_EVENT_ID $QUAKEMESH_DRILL"'],
     "alarm_intensity": 1,
@@ -36,15 +32,14 @@ _SIREN_TABLE = {
 _logger = logging.getLogger(__name__)
 
 
-class Pilot:
+class Pilot(Launcher):
     def __init__(self, directory, executable, seed, tasks):
-        self.directory, self.executable = directory, executable
         self.random, self.world = random.Random(seed), World(seed)
         self.record, self.firewall = Record(), Firewall()
-        self.machines, self.removed_machines, self.subscribers = [], set(), {}
-        self.registrar = self._add_machine("registrar", "network", "serve", directory_name="server")
-        self.catalog = self._add_machine(CATALOG_ID, "catalog", directory_name="server")
-        self.network_key = self.operator_token = None
+        super().__init__(directory, (executable,))
+        self.roster_poll_interval_s = ROSTER_POLL_INTERVAL_S
+        self.removed_machines, self.subscribers = set(), {}
+        self.operator_token = None
         self.upgrade_time = -math.inf
         self.merge_times = {}
         self.cpu_wait_s_max = 0.0
@@ -58,9 +53,6 @@ class Pilot:
             for machine in self.machines
             if machine.kind in kinds and (include_removed or machine not in self.removed_machines)
         ]
-
-    def read_roster(self):
-        return read_roster(self.catalog.directory / "roster.bin", self.network_key)
 
     def get_station(self, node):
         return self.world.get_station(self.record.placements[node.name][-1].position, node.name)
@@ -76,38 +68,26 @@ class Pilot:
         await self.read_pick_logs()
         certificates = [item for item in self.record.certificates if item.epoch.is_regular]
         if not certificates:
-            raise TrialError("no regular committee has issued an alert")
+            raise PilotError("no regular committee has issued an alert")
         latest = max(certificates, key=lambda item: item.alert.issued_time)
         indexes = sorted(latest.epoch.members, key=lambda index: index != latest.ballot.leader)
-        machines = {machine.name: machine for machine in self.machines}
-        return [machines[node_id] for node_id in map(self.read_roster().get_node_id, indexes)]
+        return list(map(self.get_machine, map(self.read_roster().get_node_id, indexes)))
 
-    async def run_command(self, *arguments, machine=None, standard_input="", prefix=(), is_required=True):
-        """Run `quakemesh` on `machine`, by default the server, and return its standard output."""
+    async def run_command(self, *arguments, machine=None, is_required=True, **options):
+        """Also record the command. Unless it `is_required`, its failure does not end the trial."""
         machine, arguments, start_time = machine or self.registrar, tuple(map(str, arguments)), time.time()
         _logger.info("%s: quakemesh %s", machine.directory.name, " ".join(arguments))
-        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-        # In a new session, a passphrase prompt has no terminal and reads the pipe.
-        process = await asyncio.create_subprocess_exec(
-            *prefix, machine.executable, *arguments, cwd=machine.directory, start_new_session=True, **pipes
-        )
-        output, errors = map(bytes.decode, await process.communicate(standard_input.encode()))
-        self.record.commands.append(
-            Command(arguments, start_time, time.time(), process.returncode, output + errors)
-        )
-        if process.returncode and is_required:
-            raise TrialError(f"`quakemesh {' '.join(arguments)}` failed: {errors}")
+        exit_code, output, errors = await machine.run_command(*arguments, **options)
+        self.record.commands.append(Command(arguments, start_time, time.time(), exit_code, output + errors))
+        if exit_code and is_required:
+            raise PilotError(f"`quakemesh {' '.join(arguments)}` failed: {errors}")
         if arguments[:2] == ("network", "publish"):
             member_ids = [member.name for member in self.list_machines("node", "gateway")]
             self.record.publications.append(Publication(time.time(), self.read_roster().version, member_ids))
         return output
 
     async def deploy_network(self, node_count):
-        ports = ("--catalog-port", self.catalog.port, "--registrar-port", self.registrar.port)
-        await self.run_command("network", "create", "--server", "127.0.0.1", *ports)
-        self.network_key = tomllib.loads((self.registrar.directory / "network.toml").read_text())[
-            "network_key"
-        ]
+        await self.create_network()
         await self.start_machines([self.registrar])
         gateways = [await self._enroll_gateway(number) for number in range(1, _GATEWAY_COUNT + 1)]
         nodes = await self.import_nodes(node_count)
@@ -118,34 +98,43 @@ class Pilot:
         await self.start_machines(gateways + nodes)
         await self.start_machines(self.subscribers.values())
         for gateway in gateways:
-            await wait_until(partial(gateway.fetch_text, "/health"), f"the health of {gateway.name}")
+            await poll_until(partial(gateway.fetch_text, "/health"), f"the health of {gateway.name}")
         await asyncio.sleep(_WARM_UP_S)
 
     def add_node(self, position):
-        node = self._add_machine(f"node-{len(self.machines)}", "node")
+        node = self.add_machine(f"node-{len(self.machines)}", "node")
         self.record.placements[node.name].append(Placement(node.name, position, -math.inf))
         return node
 
     async def import_nodes(self, node_count):
         nodes = [self.add_node(self.world.free_positions.pop()) for _ in range(node_count)]
-        members_file = self.directory / "members.csv"
-        write_stations(members_file, list(map(self.get_station, nodes)))
-        await self.run_command("network", "import", members_file)
+        await self.import_stations(list(map(self.get_station, nodes)))
         return nodes
 
-    async def enroll_machines(self, machines):
-        invitations = await self.run_command("network", "invite", *(machine.name for machine in machines))
-        # Each line is "NODE_ID: quakemesh enroll URL CODE".
-        commands = dict(line.split(": quakemesh ") for line in invitations.splitlines())
+    def add_machine(self, name, *arguments, **options):
+        machine = super().add_machine(name, *arguments, port=BASE_PORT + len(self.machines), **options)
+        machine.group_id = machine.port
+        self.record.outages.append(Outage(name, "kill", -math.inf, math.inf))
+        return machine
 
-        async def enroll_machine(machine):
-            await self.run_command(*commands[machine.name].split(), "--port", machine.port, machine=machine)
-            configure_member(machine)
+    def configure_member(self, machine):
+        super().configure_member(machine)
+        machine.update_config(mesh={"port": machine.port})
+        if machine.kind == "node":
+            machine.update_config(siren=_SIREN_TABLE)
 
-        await asyncio.gather(*map(enroll_machine, machines))
-
-    async def start_machines(self, machines):
-        await asyncio.gather(*map(self._start_machine, machines))
+    async def start_machine(self, machine):
+        await super().start_machine(machine)
+        if machine.kind == "node":
+            position = self.record.placements[machine.name][-1].position
+            self._tasks.create_task(self.world.write_samples(position, machine.process.stdin))
+        _logger.info("started %s", machine.name)
+        self.record.outages = [
+            replace(outage, end_time=min(outage.end_time, time.time()))
+            if (outage.member_id, outage.kind) == (machine.name, "kill")
+            else outage
+            for outage in self.record.outages
+        ]
 
     async def stop_machines(self, machines, signal_number=signal.SIGTERM):
         for machine in machines:
@@ -153,7 +142,7 @@ class Pilot:
                 await asyncio.to_thread(self.record.read_pick_log, machine)
         _logger.info("%s: %s", signal_number.name, [machine.name for machine in machines])
         self.record.add_kills(machines)
-        await asyncio.gather(*(machine.stop_process(signal_number) for machine in machines))
+        await super().stop_machines(machines, signal_number)
         # A process can still receive an alert after the signal, and forgets it at its exit.
         self.record.add_kills(machines)
 
@@ -168,7 +157,7 @@ class Pilot:
     async def wait_for_quakes(self, quake_count):
         """Return when `quake_count` further quakes have had the time to alert."""
         total_count = len(self.world.true_quakes) + quake_count
-        await wait_until(lambda: len(self.world.true_quakes) >= total_count, "quakes", timeout_s=None)
+        await poll_until(lambda: len(self.world.true_quakes) >= total_count, "quakes", timeout_s=None)
         await asyncio.sleep(_ALERT_DELAY_S)
 
     async def record_merges(self):
@@ -187,45 +176,8 @@ class Pilot:
         self.cpu_wait_s_max = max(self.cpu_wait_s_max, wait_s)
         _logger.info("during quake %d, a member waited up to %.2f s for a core", quake_number, wait_s)
 
-    def _add_machine(self, name, *arguments, directory_name=None):
-        directory = self.directory / (directory_name or name)
-        directory.mkdir(exist_ok=True)
-        self.machines.append(Machine(name, len(self.machines), directory, self.executable, arguments))
-        self.record.outages.append(Outage(name, "kill", -math.inf, math.inf))
-        return self.machines[-1]
-
     async def _enroll_gateway(self, number):
-        gateway = self._add_machine(f"gateway-{number}", "gateway")
-        await self.run_command("network", "add-gateway", gateway.name, f"127.0.0.1:{gateway.port}")
+        gateway = await self.add_gateway(f"gateway-{number}")
         await self.enroll_machines([gateway])
-        self.subscribers[gateway] = self._add_machine(
-            f"subscriber-{number}", "subscribe", gateway.url, "--network-key", self.network_key
-        )
+        self.subscribers[gateway] = self.add_subscriber(f"subscriber-{number}", gateway)
         return gateway
-
-    async def _start_machine(self, machine):
-        await machine.start_process()
-        if machine.kind != "subscribe":
-            await machine.wait_for_socket()
-        if machine.kind == "node":
-            position = self.record.placements[machine.name][-1].position
-            self._tasks.create_task(self.world.write_samples(position, machine.process.stdin))
-        _logger.info("started %s", machine.name)
-        self.record.outages = [
-            replace(outage, end_time=min(outage.end_time, time.time()))
-            if (outage.member_id, outage.kind) == (machine.name, "kill")
-            else outage
-            for outage in self.record.outages
-        ]
-
-
-def configure_member(machine):
-    """Edit the generated TOML file, as the member's host does."""
-    path = machine.directory / f"{machine.kind}.toml"
-    config = tomllib.loads(path.read_text())
-    config["mesh"] |= {"port": machine.port, "roster_poll_interval_s": ROSTER_POLL_INTERVAL_S}
-    if machine.kind == "node":
-        config |= {"sensor": _SENSOR_TABLE, "siren": _SIREN_TABLE, "monitoring": {"port": machine.port}}
-    else:
-        config |= {"port": machine.port, "worker_count": 1}
-    path.write_text(tomli_w.dumps(config))

@@ -12,11 +12,10 @@ import tomli_w
 
 from benchmarks.operations.catalog_state import ARCHIVE_DIRECTORY_NAME
 from benchmarks.operations.faults import kill_machines
-from benchmarks.operations.machines import TrialError
-from benchmarks.operations.pilot import configure_member
 from benchmarks.operations.record import Placement, read_alerts
 from quakemesh.catalog.client import fetch_events, fetch_picks
 from quakemesh.simulation.checker.history import Exemption, Outage
+from support.pilot.machine import PilotError
 
 _PASSPHRASE_INPUT = "the passphrase of a trial\n" * 2
 
@@ -37,7 +36,7 @@ async def register_node(pilot):
     public_key = (await pilot.run_command("keygen", machine=node)).strip()
     options = ("--address", f"127.0.0.1:{node.port}", "--output", node.directory)
     await pilot.run_command("network", "register", node.name, public_key, *options)
-    configure_member(node)
+    pilot.configure_member(node)
     await _start_new_nodes(pilot, [node])
 
 
@@ -152,7 +151,7 @@ async def restore_registry(pilot):
         for path in (lost_directory / "catalog", *lost_directory.glob("*.log")):
             shutil.move(path, server_directory)
     if await pilot.run_command("network", "settings") != expected_settings:
-        raise TrialError("`network restore` lost the settings that were published after the backup")
+        raise PilotError("`network restore` lost the settings that were published after the backup")
 
 
 @asynccontextmanager
@@ -188,7 +187,7 @@ async def replace_operator(pilot):
         await asyncio.to_thread(list, fetch_picks(pilot.catalog.url, old_token))
     except OSError:
         return
-    raise TrialError("a revoked operator can still read picks")
+    raise PilotError("a revoked operator can still read picks")
 
 
 async def read_reports(pilot):
@@ -222,10 +221,10 @@ async def _send_order(pilot, *arguments):
 
 
 async def restart_machines(pilot, machines, signal_number=signal.SIGKILL):
-    """The machines return with `pilot.executable`."""
+    """The machines return with `pilot.command`."""
     async with kill_machines(pilot, machines, signal_number):
         for machine in machines:
-            machine.executable = pilot.executable
+            machine.command = pilot.command
 
 
 def _build_path(pilot, name):

@@ -2,12 +2,13 @@
 
 import itertools
 
-from benchmarks.operations.record import read_alerts, read_lines, read_soundings
+from benchmarks.operations.record import read_alerts, read_soundings
 from quakemesh.catalog.client import fetch_events
 from quakemesh.formats.timestamps import format_time
 from quakemesh.simulation.checker.durability import SAVE_TIMEOUT_S
 from quakemesh.simulation.checker.verdict import Verdict
 from quakemesh.simulation.observations import convert_pick
+from support.pilot.machine import read_lines
 
 _DELIVERY_WINDOW_S = 5.0
 _CLOCK_ERROR_S_MAX = 0.25

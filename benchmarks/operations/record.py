@@ -27,6 +27,7 @@ from quakemesh.simulation.checker.history import (
 )
 from quakemesh.simulation.checker.reachability import Reachability
 from quakemesh.simulation.observations import convert_certificate, convert_pick
+from support.pilot.machine import read_lines
 
 ROSTER_POLL_INTERVAL_S = 5
 # The catalog's reload, one poll, and the delay of the switch.
@@ -101,7 +102,7 @@ class Record:
 
     def read_roster_versions(self, machines):
         for machine in machines:
-            entries = _read_log_entries(machine, 'msg="updated the roster"', 'msg="node started"')
+            entries = machine.read_log_entries('msg="updated the roster"', 'msg="node started"')
             self.roster_versions[machine.name] = [
                 (parse_time(fields["time"]), int(fields["roster_version"])) for fields in entries
             ]
@@ -178,18 +179,6 @@ def count_epoch_changes(node):
     return len(_read_log_table(node, "epoch_changes"))
 
 
-def read_lines(path):
-    """Return the complete lines of a file that a process may be writing."""
-    return path.read_text().split("\n")[:-1] if path.exists() else []
-
-
-def _read_log_entries(machine, *texts):
-    """Yield the fields of each log line of `machine` that contains one of `texts`."""
-    for line in read_lines(machine.log_file):
-        if any(text in line for text in texts):
-            yield dict(item.partition("=")[::2] for item in line.split())
-
-
 def read_alerts(subscriber):
     return list(map(json.loads, read_lines(subscriber.output_file)))
 
@@ -203,7 +192,7 @@ def read_soundings(node):
 def list_deliveries(pilot):
     """Yield the receiver's ID and kind, the time, and the fields that it logged or printed."""
     for node in pilot.list_machines("node", include_removed=True):
-        for fields in _read_log_entries(node, "received an alert"):
+        for fields in node.read_log_entries("received an alert"):
             yield node.name, "node", parse_time(fields["time"]), fields
     for subscriber in pilot.list_machines("subscribe"):
         for fields in read_alerts(subscriber):

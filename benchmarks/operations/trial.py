@@ -87,7 +87,7 @@ async def run_trial(settings):
     async with asyncio.TaskGroup() as tasks:
         pilot = Pilot(Path(settings.directory), settings.first_executable, settings.seed, tasks)
         await pilot.deploy_network(settings.node_count)
-        pilot.executable = settings.executable
+        pilot.command = (settings.executable,)
         quake_task = tasks.create_task(pilot.play_quakes(settings.quake_interval_s))
         merge_task = tasks.create_task(pilot.record_merges())
         await pilot.wait_for_quakes(1)

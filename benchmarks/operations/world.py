@@ -13,6 +13,7 @@ from quakemesh.simulation.city import generate_city
 from quakemesh.simulation.noise import draw_bursts
 from quakemesh.simulation.quake import Quake, compute_p_arrival_times
 from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ, WaveformGenerator
+from support.pilot.machine import format_samples
 
 _CITY_NODE_COUNT = 1000
 _PILOT_RADIUS_KM = 7.4
@@ -77,9 +78,5 @@ class World:
                 quake_count, quakes = len(self._quakes), self._quakes[-_SHAKING_QUAKE_COUNT:]
                 generator = WaveformGenerator(self.city, position, quakes, self._bursts, self._seed)
             block = generator.generate_block(sample, _BLOCK_SAMPLE_COUNT)
-            rows = enumerate(zip(block.east, block.north, block.vertical, strict=True), sample)
-            lines = (
-                f"{clock_time + index / SAMPLE_RATE_HZ:.3f} {east:.5f} {north:.5f} {vertical:.5f}\n"
-                for index, (east, north, vertical) in rows
-            )
-            stream.write("".join(lines).encode())
+            times = itertools.count(clock_time + sample / SAMPLE_RATE_HZ, 1 / SAMPLE_RATE_HZ)
+            stream.write(format_samples(times, block.east, block.north, block.vertical))

@@ -3,12 +3,13 @@
 No interface is added to the caller's namespace. Each namespace is anonymous and ends with its processes.
 """
 
-import asyncio
 import shutil
 import subprocess
 import sys
 from functools import cache
 from pathlib import Path
+
+from support.processes import kill_process, start_process
 
 MAPPING_TIMEOUT_S = 30
 
@@ -46,7 +47,7 @@ class Namespace:
         # Until this line arrives, the process may still be in the caller's namespace.
         if not holder.stdout.readline():
             raise OSError("cannot create a network namespace")
-        self.pid = holder.pid
+        self.pid, self.hosts_file = holder.pid, None
         self._prefix = ["nsenter", f"--net=/proc/{self.pid}/ns/net"]
 
     def run_command(self, *command, standard_input=None):
@@ -61,30 +62,26 @@ class Namespace:
     def set_parameter(self, path, value):
         self.run_command("tee", f"/proc/sys/net/{path}", standard_input=str(value))
 
-    async def start_process(self, *command, hosts_file=None, **options):
-        """The process sees `hosts_file` as /etc/hosts, in a mount namespace of its own."""
-        if hosts_file is not None:
-            script = 'mount --bind "$0" /etc/hosts && exec "$@"'
-            command = (
-                "unshare",
-                "--mount",
-                "--propagation",
-                "private",
-                "sh",
-                "-c",
-                script,
-                hosts_file,
-                *command,
-            )
-        process = await asyncio.create_subprocess_exec(*self._prefix, *map(str, command), **options)
+    def build_prefix(self):
+        """Return the arguments that run a program in the namespace, with `hosts_file` as its /etc/hosts."""
+        if self.hosts_file is None:
+            return self._prefix
+        script = 'mount --bind "$0" /etc/hosts && exec "$@"'
+        return [
+            *self._prefix,
+            "unshare",
+            "--mount",
+            "--propagation=private",
+            "sh",
+            "-c",
+            script,
+            self.hosts_file,
+        ]
+
+    async def start_process(self, *command, **options):
+        process = await start_process(*self.build_prefix(), *command, **options)
         self._stack.push_async_callback(kill_process, process)
         return process
-
-
-async def kill_process(process):
-    if process.returncode is None:
-        process.kill()
-    await process.wait()
 
 
 class Internet(Namespace):

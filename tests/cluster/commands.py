@@ -1,11 +1,10 @@
 """Runs the command line as an outside script would, and reads its run files."""
 
-import contextlib
 import csv
 import json
 import subprocess
-import sys
 
+from support.processes import COMMAND, open_process
 from support.real_time import assert_promises
 
 TIMEOUT_S = 400
@@ -13,16 +12,10 @@ TIMEOUT_S = 400
 _IDLE_CPU_SHARE_MAX = 0.5
 
 
-@contextlib.contextmanager
 def start_command(*arguments, **options):
-    command = [sys.executable, "-m", "quakemesh", *map(str, arguments)]
-    with subprocess.Popen(
-        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, **options
-    ) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
+    return open_process(
+        *COMMAND, *arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, **options
+    )
 
 
 def run_command(*arguments, **options):

@@ -55,7 +55,7 @@ async def test_paths_are_punched_again_after_a_cold_restart_and_then_need_no_rel
             if router is not pilot.routers[index]
         }
         lan_addresses = {0: {("192.168.1.3", FIRST_PORT + 4)}, 4: {("192.168.1.2", FIRST_PORT)}}
-        stored_addresses = read_peer_addresses(pilot.root / pilot.node_ids[index] / "member.peers.json")
+        stored_addresses = read_peer_addresses(pilot.directory / pilot.node_ids[index] / "member.peers.json")
         return set(stored_addresses.values()) == expected_addresses | lan_addresses.get(index, set())
 
     for _boot in range(2):
@@ -80,7 +80,7 @@ async def test_ipv6_joins_homes_behind_symmetric_routers_and_one_without_ipv4(cr
         return {roster.get_node_id(index): roster.get_ipv6_address(index)[0] for index in indexes}
 
     def has_ipv6_paths(node_id):
-        stored_addresses = read_peer_addresses(pilot.root / node_id / "member.peers.json")
+        stored_addresses = read_peer_addresses(pilot.directory / node_id / "member.peers.json")
         expected_hosts = {ipv6_hosts[peer_id] for peer_id in node_ids[:4] if peer_id != node_id}
         return expected_hosts <= {host for host, _ in stored_addresses.values()}
 

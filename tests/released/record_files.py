@@ -11,6 +11,7 @@ The keys in the archive belong to that pilot alone.
 import asyncio
 import hashlib
 import json
+import re
 import sys
 import tarfile
 import tempfile
@@ -64,7 +65,7 @@ async def record_shadow_quake(organizer, pilot):
     organizer.run_command("mode", "shadow", standard_input="y\n")
     organizer.run_command("publish")
     await pilot.wait_for_roster([*NODE_IDS[:7], "gateway"])
-    pilot._origin_time = time.time()
+    pilot.origin_time = time.time()
     await asyncio.sleep(120)
     organizer.run_command("mode", "live", standard_input="y\n")
     organizer.run_command("publish")
@@ -147,13 +148,17 @@ async def record_files(root):
     (root / "expected.json").write_text(json.dumps(expected, indent=1))
 
 
+def omit_logs(member):
+    return None if re.fullmatch(r"\w+/\w+\.(log|out)", member.name) else member
+
+
 def main():
     names = ("network", "node", "gateway", "catalog.backup", "network.backup", "listed.csv", "expected.json")
     with tempfile.TemporaryDirectory() as directory:
         asyncio.run(record_files(Path(directory)))
         with tarfile.open(sys.argv[1], "w:xz") as archive:
             for name in names:
-                archive.add(Path(directory, name), name)
+                archive.add(Path(directory, name), name, filter=omit_logs)
 
 
 if __name__ == "__main__":

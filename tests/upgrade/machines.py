@@ -1,14 +1,14 @@
 """A pilot whose nodes run from installations that the real upgrade agent manages."""
 
 import asyncio
-import contextlib
 import shutil
 import site
 import sys
 import zipfile
 
-from support.administration.pilot import COMMAND, Pilot
+from support.administration.pilot import Pilot
 from support.catalog.commands import run_quakemesh
+from support.processes import COMMAND, kill_process, start_process
 
 WORKING_MAIN = "from quakemesh.cli.main import main"
 BROKEN_MAIN = "def main(): raise SystemExit('this release does not start')"
@@ -64,7 +64,7 @@ class ManagedPilot(Pilot):
         directory, restart_count = self._ensure_installation(node_id), 0
         request_file = directory / "restart"
         restart_command = f"sh -c 'touch {request_file}; while [ -e {request_file} ]; do sleep 0.1; done'"
-        agent = await asyncio.create_subprocess_exec(
+        agent = await start_process(
             *(*COMMAND, "upgrade", "apply", "--config", self.organizer.root / node_id / "node.toml"),
             *("--directory", directory, "--restart-command", restart_command),
             *("--check-interval-s=0", f"--trial-timeout-s={trial_timeout_s}"),
@@ -78,8 +78,7 @@ class ManagedPilot(Pilot):
                     request_file.unlink()
         finally:
             request_file.unlink(missing_ok=True)
-            with contextlib.suppress(ProcessLookupError):
-                agent.kill()
+            await kill_process(agent)
         assert agent.returncode == 0
         return restart_count
 
@@ -96,14 +95,12 @@ class ManagedPilot(Pilot):
         return directory
 
     async def _restart_node(self, node_id, while_stopped):
-        await self.stop_processes({node_id} & self._processes.keys())
+        node = self.get_machine(node_id)
+        if node.process is not None:
+            await self.stop_processes([node_id])
         if while_stopped is not None:
             await while_stopped()
-        program = self.get_environment(node_id) / "bin" / "quakemesh"
-        if (
-            await (
-                await asyncio.create_subprocess_exec(program, "--help", stdout=asyncio.subprocess.DEVNULL)
-            ).wait()
-            == 0
-        ):
-            await self.start_nodes([node_id], (program,))
+        node.command = (self.get_environment(node_id) / "bin" / "quakemesh",)
+        exit_code, *_ = await node.run_command("--help")
+        if exit_code == 0:
+            await self.start_nodes([node_id], node.command)

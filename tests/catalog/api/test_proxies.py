@@ -9,10 +9,10 @@ import pytest
 import trustme
 
 from quakemesh.formats.toml_file import write_toml
-from support.administration.pilot import COMMAND
 from support.catalog.network import OPERATOR_TOKEN, Network
 from support.gateway.https_proxy import NGINX
 from support.nat.namespaces import Namespace, find_missing_requirement
+from support.processes import COMMAND
 from support.waiting import wait_until
 
 PUBLIC, PRIVATE = "11.0.0.1", "10.0.0.2"
