@@ -13,7 +13,7 @@ from quakemesh.administration.registrar import run_registrar
 from quakemesh.errors import InputError
 from support.administration.join import build_submission, enable_join_page, post_application, read_rows
 from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT, is_healthy, run_server
-from support.administration.pilot import COMMAND
+from support.processes import COMMAND, kill_process, start_process
 from support.waiting import wait_until
 
 
@@ -273,7 +273,7 @@ async def test_failed_write_is_not_confirmed(organizer, url):
 
 async def test_killed_registrar_keeps_every_confirmed_application(organizer):
     url, confirmed_ids = enable_join_page(organizer.network), []
-    process = await asyncio.create_subprocess_exec(*COMMAND, "network", "serve", cwd=organizer.directory)
+    process = await start_process(*COMMAND, "network", "serve", cwd=organizer.directory)
 
     async def submit_until_killed(index):
         with contextlib.suppress(aiohttp.ClientError):
@@ -285,7 +285,5 @@ async def test_killed_registrar_keeps_every_confirmed_application(organizer):
         await wait_until(lambda: is_healthy(organizer.network.settings.registrar.url))
         await asyncio.gather(*map(submit_until_killed, range(30)))
     finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
-        await process.wait()
+        await kill_process(process)
     assert len(confirmed_ids) >= 10 and set(confirmed_ids) <= set(list_ids(organizer))
