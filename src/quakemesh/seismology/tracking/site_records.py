@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.wave_search import select_evenly
-from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S, UPDATE_DURATIONS_S
+from quakemesh.seismology.picking.amplitude import CODA_RATIO, DECAY_UPDATE_DURATIONS_S, UPDATE_DURATIONS_S
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.source import repeats_moveout
 from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Observation, PhaseHint
@@ -31,6 +31,10 @@ _S_RECORD_SHARE_MIN = 0.33
 
 def is_decayed(record: Observation) -> bool:
     return 0 < record.recent_amplitude < _DECAYED_SHARE * record.peak_amplitude
+
+
+def _is_coda(record: Observation) -> bool:
+    return record.recent_amplitude <= CODA_RATIO * record.peak_amplitude
 
 
 def find_end_times(picks: PickBuffer, rows: IndexArray, other_arrivals: Iterable[FloatArray]) -> FloatArray:
@@ -89,6 +93,34 @@ class SWaveRecords:
                 self._s_nodes.add(record.node_index)
         nodes = self._s_nodes | (self._p_records.keys() & {record.node_index for record in records})
         self.has_s_wave = len(self._s_nodes) >= max(QUORUM_SITE_COUNT, _S_RECORD_SHARE_MIN * len(nodes))
+
+
+class StrongShakingRecords:
+    """Remembers each long record as it was at its last update before the coda.
+
+    Late updates are 6 to 12 s apart, so one in the coda only shows that the rupture ended at some time since
+    the previous one. By itself it fits any smaller quake too, whereas the previous one shows the duration.
+    """
+
+    def __init__(self) -> None:
+        self._records: dict[int, Observation] = {}
+
+    def add_records(self, records: Iterable[Observation]) -> None:
+        for record in records:
+            if record.duration_s >= DECAY_UPDATE_DURATIONS_S[0] and not _is_coda(record):
+                self._records[record.node_index] = record
+
+    def remove_codas(self, records: Sequence[Observation]) -> Sequence[Observation]:
+        """Return `records`, each with the duration and the decay that it had before its coda."""
+        return tuple(map(self._remove_coda, records)) if self._records else records
+
+    def _remove_coda(self, record: Observation) -> Observation:
+        earlier = self._records.get(record.node_index)
+        # A record becomes shorter when a part of it turns out to be another quake.
+        if earlier is None or earlier.duration_s >= record.duration_s or not _is_coda(record):
+            return record
+        recent_amplitude = record.peak_amplitude * earlier.recent_amplitude / earlier.peak_amplitude
+        return replace(record, duration_s=earlier.duration_s, recent_amplitude=recent_amplitude)
 
 
 class SiteRecords:

@@ -28,7 +28,12 @@ from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.claims import build_phase_windows
 from quakemesh.seismology.tracking.location import sample_hypocenters
 from quakemesh.seismology.tracking.peak_limit import PEAK_LIMIT_AGE_S_MIN, PeakLimit
-from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX, SiteRecords, SWaveRecords
+from quakemesh.seismology.tracking.site_records import (
+    RECORD_COUNT_MAX,
+    SiteRecords,
+    StrongShakingRecords,
+    SWaveRecords,
+)
 from quakemesh.seismology.tracking.solutions import Onset, build_solution, get_onset
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_origin, estimate_source
 from quakemesh.seismology.types import (
@@ -162,6 +167,7 @@ class Track:
         self._backlog_end_time = -math.inf
         self._other_quake_count = 0
         self._s_wave_records = SWaveRecords()
+        self._strong_records = StrongShakingRecords()
         self.phase_hint = PhaseHint.UNKNOWN
         self._set_wave(candidate.wave, thin_data(candidate.data))
         self._set_picks(candidate, (), _EVIDENCE_SITE_COUNT_MAX)
@@ -173,7 +179,7 @@ class Track:
 
     @property
     def detection(self) -> Detection:
-        return Detection(self.solution, self._observations)
+        return Detection(self.solution, self._source_observations)
 
     @property
     def peak_amplitude(self) -> float:
@@ -432,6 +438,8 @@ class Track:
         peaks = [item.peak_amplitude for item in shaking.strongest_records]
         self._site_peaks[shaking.sites] = np.maximum(self._site_peaks[shaking.sites], peaks)
         self._s_wave_records.add_records(shaking.current_records)
+        self._strong_records.add_records(shaking.observations)
+        self._source_observations = tuple(self._strong_records.remove_codas(shaking.observations))
         if len(shaking.records) >= QUORUM_SITE_COUNT or not other_arrivals:
             self._update_source(shaking)
         self._peak_limit = PeakLimit(self._picks, candidate, self._path_km_max, self._other_arrivals)
@@ -443,7 +451,8 @@ class Track:
             # Once an S wave has decayed, a stronger wave is another quake, and does not show the distance.
             self._origin = estimate_origin(*shaking.find_s_picks(self._picks))
         positions = self._sites.positions[:, shaking.sites]
-        self._source = estimate_source(self._hypocenters, self._origin, positions, shaking.strongest_records)
+        records = self._strong_records.remove_codas(shaking.strongest_records)
+        self._source = estimate_source(self._hypocenters, self._origin, positions, records)
         source, onset_km = self._source, self._sites.projection.to_km(*self.onset[1:])
         path_km = math.dist(source[:3], (*onset_km, 0.0))
         path_km += math.hypot(source.horizontal_uncertainty_km, source.depth_uncertainty_km)
