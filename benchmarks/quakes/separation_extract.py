@@ -16,10 +16,17 @@ import numpy as np
 
 from benchmarks.detection.common import build_city, list_picks
 from benchmarks.quakes.cases import FAMILIES, draw_network
+from benchmarks.quakes.catalogs import LOADERS
 from benchmarks.quakes.distant import generate_distant_case
 from benchmarks.quakes.foreshocks import FORESHOCK_FAMILIES
 from benchmarks.quakes.identity import generate_case
-from benchmarks.quakes.separation_views import draw_file_views, draw_live_views, run_views
+from benchmarks.quakes.real_swarms import WINDOW_COUNT, generate_real_swarm_case
+from benchmarks.quakes.separation_views import (
+    build_recording_view,
+    draw_file_views,
+    draw_live_views,
+    run_views,
+)
 from quakemesh.seismology.tracking.separation_features import LaterWave
 from quakemesh.seismology.tracking.tracker import Tracker
 from quakemesh.seismology.types import StationTable
@@ -57,6 +64,7 @@ TRAINING_CASES = (
     ("city-pair", (4000, 14_000), range(2000, 2130)),
     ("generated", (30, 4000), range(2000, 2698)),
     ("distant", (50, 2500), range(2000, 2080)),
+    *((name, (0, 0), range(4 * WINDOW_COUNT)) for name in LOADERS),
 )
 """A family, the range of its node counts, and seeds. With `+file`, a case is only run as a picks file."""
 
@@ -137,6 +145,7 @@ def find_phase(case, detection):
     """Return the index of the quake that has most of the picks of `detection` in one phase, and that phase.
 
     Other picks are the `coda` of the latest quake that has arrived, whose index is -1 if none has.
+    In a real swarm, which has no `city`, they may be a quake that its catalog lacks, so the index is None.
     """
     nodes, times = np.array([(item.node_index, item.arrival_time) for item in detection.observations]).T
     shares, latest_index = {}, -1
@@ -151,8 +160,9 @@ def find_phase(case, detection):
             shares[index, phase] = is_inside.mean() - 0.1 * min(np.median(np.abs(delays_s)), 1.0)
             if phase == "P" and np.median(delays_s) > start_s:
                 latest_index = index
-    best = max(shares, key=shares.get)
-    return best if shares[best] > 0.45 else (latest_index, "coda")
+    if shares and shares[best := max(shares, key=shares.get)] > 0.45:
+        return best
+    return None if case.city is None else latest_index, "coda"
 
 
 def record_views(rng, case, views):
@@ -164,9 +174,8 @@ def record_views(rng, case, views):
         review_identity(tracker, track, now)
         if track.is_reported and not was_reported:
             # A burst that is confirmed with the first picks of a quake warns of that quake.
-            causes[track] = max(
-                find_phase(case, track.detection)[0], 0 if now > case.quakes[0].p_times.min() else -1
-            )
+            index, _ = find_phase(case, track.detection)
+            causes[track] = 0 if index == -1 and now > case.quakes[0].p_times.min() else index
 
     def find_cause(quake):
         if quake.track is not None:
@@ -176,6 +185,8 @@ def record_views(rng, case, views):
 
     def record_review(tracker, track, quakes):
         index, phase = find_phase(case, track.detection)
+        if index is None:
+            return True
         if index < 0 or index in map(find_cause, quakes):
             label = "known"
         elif phase == "coda":
@@ -212,14 +223,20 @@ def record_case(case, family, seed, is_file_only):
 
 def write_case(output_directory, family, node_counts, seed):
     path = output_directory / f"{family}_{node_counts[0]}_{node_counts[1]}_{seed}.pk"
-    if not path.exists():
+    if path.exists():
+        return
+    if family in LOADERS:
+        case = generate_real_swarm_case(family, seed)
+        runs = [record_views(np.random.default_rng(seed), case, [build_recording_view(case)])]
+    else:
         name = family.removesuffix("+file")
         case = (generate_pick_case if name in PICK_FAMILIES else generate_case)(name, node_counts, seed)
-        path.write_bytes(pickle.dumps(record_case(case, name, seed, name != family or name == "distant")))
+        runs = record_case(case, name, seed, name != family or name == "distant")
+    path.write_bytes(pickle.dumps(runs))
 
 
 def main(output_directory: Path, workers: int = 2):
-    """Write one file for each of `TRAINING_CASES` that has none yet. All take about 90 core-minutes."""
+    """Write one file for each of `TRAINING_CASES` that has none yet. All take about 2 core-hours."""
     output_directory.mkdir(parents=True, exist_ok=True)
     keys = [(family, node_counts, seed) for family, node_counts, seeds in TRAINING_CASES for seed in seeds]
     with ProcessPoolExecutor(workers) as executor:

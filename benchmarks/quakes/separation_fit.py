@@ -16,6 +16,7 @@ import jax.numpy as jnp
 import numpy as np
 import optax
 
+from benchmarks.quakes.catalogs import LOADERS
 from benchmarks.quakes.separation_extract import Review
 from quakemesh.seismology.classification.model import Model
 from quakemesh.seismology.tracking.separation import LOG_ODDS_MIN, WEIGHTS_PATH
@@ -141,9 +142,15 @@ def build_batch(batch):
     )
 
 
-def fit_networks(waves, signs):
+def build_directions(names):
+    """Return one row for each monotonic feature: the unit step that must not lower the log odds."""
+    signs = np.array([(name in INCREASING_FEATURES) - (name in DECREASING_FEATURES) for name in names])
+    return np.diag(signs)[np.flatnonzero(signs)]
+
+
+def fit_networks(waves, names):
     """Return the layers of `NETWORK_COUNT` networks. The features of `waves` are standardized."""
-    rng, sizes = np.random.default_rng(0), (len(signs), *HIDDEN_SIZES, 1)
+    rng, sizes = np.random.default_rng(0), (len(names), *HIDDEN_SIZES, 1)
     schedule = optax.cosine_decay_schedule(LEARNING_RATE, STEP_COUNT)
     optimizer = optax.chain(optax.clip_by_global_norm(1.0), optax.adamw(schedule, weight_decay=WEIGHT_DECAY))
 
@@ -156,8 +163,8 @@ def fit_networks(waves, signs):
         [jnp.array(rng.normal(0, rows**-0.5, (rows + 1, columns))) for rows, columns in pairwise(sizes)]
         for _ in range(NETWORK_COUNT)
     ]
-    states, directions = list(map(optimizer.init, networks)), np.diag(signs)[np.flatnonzero(signs)]
-    noise = rng.normal(0, INPUT_NOISE, (50_000, len(signs))).astype(np.float32)
+    states, directions = list(map(optimizer.init, networks)), build_directions(names)
+    noise = rng.normal(0, INPUT_NOISE, (50_000, len(names))).astype(np.float32)
     for _, batch in zip(range(STEP_COUNT), iterate_batches(rng, waves), strict=False):
         steps = rng.exponential(1.0) * rng.choice(directions, BATCH_WAVE_COUNT)
         for index in range(NETWORK_COUNT):
@@ -183,8 +190,7 @@ def fit_model(names, waves):
         wave._replace(features=((scale_features(wave.features) - means) / deviations).astype(np.float32))
         for wave in waves
     ]
-    signs = np.array([(name in INCREASING_FEATURES) - (name in DECREASING_FEATURES) for name in names])
-    first, *layers = fit_networks(waves, signs)
+    first, *layers = fit_networks(waves, names)
     matrices = first[:, :-1] / deviations[:, None]
     first = np.concatenate([matrices, first[:, -1:] - (means @ matrices)[:, None]], axis=1)
     return Model(names, limits.round(2), [layer.round(3) for layer in (first, *layers)])
@@ -214,6 +220,8 @@ def print_errors(model, waves):
 def main(input_directory: Path, validate: bool = False):
     """With `--validate`, leave out every fourth seed and print the errors on those, instead of writing."""
     names, waves = load_waves(sorted(input_directory.glob("*.pk")))
+    # The real swarms have almost no known waves, so they only enter through `separation_refine`.
+    waves = [wave for wave in waves if wave.family not in LOADERS]
     model = fit_model(names, [wave for wave in waves if wave.seed % 4 or not validate])
     if validate:
         print_errors(model, [wave for wave in waves if not wave.seed % 4])

@@ -45,6 +45,13 @@ def draw_file_views(rng, case):
     return [_build_view("file", picks, find_nearest_nodes(rng, case.stations, _NODE_COUNT_MAX))]
 
 
+def build_recording_view(case):
+    """Return the view of real picks, in which a station without any pick is not live."""
+    nodes = np.arange(len(case.stations.site_index))
+    is_live = np.isin(nodes, [pick.observation.node_index for pick in case.picks])
+    return _build_view("file", case.picks, nodes, is_live)
+
+
 def run_views(case, views):
     """Yield each view just before its detector is evaluated."""
     detectors = [Detector(case.stations, view.nodes) for view in views]

@@ -1,7 +1,7 @@
 """Decides whether a wave is a later phase of a known quake, or a quake of its own.
 
-One fitted score weighs the evidence. `benchmarks.quakes.separation_fit` writes its weights, and
-journal/separation-score.md compares it with the rules that it replaced.
+One fitted score weighs the evidence. `benchmarks.quakes.separation_fit` and then `separation_refine` write
+its weights, and journal/separation-score.md compares it with the rules that it replaced.
 """
 
 import math
