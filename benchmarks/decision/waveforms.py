@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from benchmarks.detection.waveform_picks import BLOCK_SAMPLE_COUNT, convert_outputs
 from quakemesh.replay.engine import ReceivedPick
 from quakemesh.seismology.picking.picker import Picker
-from quakemesh.seismology.types import SampleBlock, Trigger
+from quakemesh.seismology.types import LEVEL_MAX, SampleBlock, Trigger
 from quakemesh.simulation.wave_packet import WavePacket, draw_carrier_seed
 from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ
 from support.real_data import get_data_directory
@@ -55,6 +55,7 @@ def pick_source(rng, city, source, split):
                 arrival_time=item.arrival_time + shift_s,
                 peak_amplitude=scale * item.peak_amplitude,
                 recent_amplitude=scale * item.recent_amplitude,
+                level=min(scale * item.level, LEVEL_MAX),
             )
             yield ReceivedPick(received_time + shift_s + delay_s, sequence, observation)
 

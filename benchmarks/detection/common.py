@@ -93,8 +93,12 @@ def measure_alarmed_share(stations, picks, is_live=None):
     """Return the share of all nodes that the alerts for `picks` alarm at the default threshold."""
     offline_nodes = [] if is_live is None else np.flatnonzero(~is_live).tolist()
     liveness = [LivenessChange(0.0, node, False) for node in offline_nodes]
+    return compute_alarmed_share(stations, Replay(stations).process_picks(picks, liveness))
+
+
+def compute_alarmed_share(stations, alerts):
     intensities = np.zeros(len(stations.latitude))
-    for alert in Replay(stations).process_picks(picks, liveness):
+    for alert in alerts:
         if alert.is_live(alert.issued_time):
             forecast = compute_area_intensity(alert.get_alarm_area(), stations.latitude, stations.longitude)
             intensities = np.maximum(intensities, forecast)
