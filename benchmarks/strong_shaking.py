@@ -36,7 +36,7 @@ def main(
     first_seed: int,
     seed_count: int,
     families: Annotated[list[str], typer.Option("--family", help="These, or `faults`.")] = tuple(FAMILIES),
-    nodes: Annotated[int | None, typer.Option(help="Instead of 16 to 100.")] = None,
+    nodes: Annotated[int | None, typer.Option(help="Instead of 16 to 1,200.")] = None,
     workers: int = len(os.sched_getaffinity(0)),
 ) -> None:
     seeds = range(first_seed, first_seed + seed_count)

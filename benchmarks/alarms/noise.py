@@ -7,10 +7,17 @@ import numpy as np
 
 from benchmarks.decision.cases import generate_cases
 from quakemesh.mesh.roles.shaking_monitor import ShakingMonitor
-from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, STRONG_AMPLITUDE_M_S2, ShakingField
+from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, ShakingField
+from quakemesh.seismology.alarm_score import STRONG_AMPLITUDE_M_S2
 from quakemesh.seismology.quorum import select_quorum
 
-NOISE_OUTCOMES = ("Cases", "Widens a simultaneous quake", "Widens a recent quake", "Starts an event")
+NOISE_OUTCOMES = (
+    "Cases",
+    "Widens a simultaneous quake",
+    "Widens a recent quake",
+    "Starts an event",
+    "Adds a patch",
+)
 
 NOISE_STEP_TIMES_S = np.arange(0.0, 25.0, 0.25).tolist()
 
@@ -41,6 +48,8 @@ def _find_outcomes(case):
         detection = monitor.review_field(field, [], [], now).detection
         has_quorum = detection is not None and select_quorum(case.stations, detection.observations)
         is_alarming = any(peak.level >= STRONG_AMPLITUDE_M_S2 for peak in peaks)
-        results = (is_alarming, any(peak.is_strong for peak in peaks), has_quorum)
+        has_patch = field.find_patches(now, case.start_time, b"")
+        results = (is_alarming, any(peak.is_strong for peak in peaks), has_quorum, has_patch)
         outcomes.update(name for name, result in zip(NOISE_OUTCOMES[1:], results, strict=True) if result)
-    return outcomes
+    # A patch counts only for noise whose level does not already widen a simultaneous quake.
+    return outcomes - {NOISE_OUTCOMES[-1]} if NOISE_OUTCOMES[1] in outcomes else outcomes

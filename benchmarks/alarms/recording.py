@@ -12,10 +12,10 @@ from benchmarks.alarms.samples import build_sample_case, forge_picks
 from benchmarks.alarms.scoring import Truth, build_truth
 from quakemesh.protocol.observations import round_level
 from quakemesh.replay.engine import Replay
-from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, STRONG_AMPLITUDE_M_S2, ShakingField
+from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, ShakingField
 from quakemesh.seismology.alarm_model import FACTOR_MAX
 from quakemesh.seismology.alarm_rule import measure_support
-from quakemesh.seismology.alarm_score import compute_site_level
+from quakemesh.seismology.alarm_score import STRONG_AMPLITUDE_M_S2, compute_site_level
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 

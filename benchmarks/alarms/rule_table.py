@@ -4,7 +4,6 @@ import numpy as np
 
 from benchmarks.alarms.recording import CITY_DURATION_S, CITY_NODE_COUNT_MIN, STEP_TIMES_S
 from benchmarks.alarms.scoring import Residents
-from quakemesh.seismology.alarm_field import STRONG_AMPLITUDE_M_S2
 from quakemesh.seismology.alarm_model import OnsetInputs
 from quakemesh.seismology.alarm_rule import (
     MAGNITUDES,
@@ -12,6 +11,7 @@ from quakemesh.seismology.alarm_rule import (
     compute_level_forecast,
     select_rule,
 )
+from quakemesh.seismology.alarm_score import STRONG_AMPLITUDE_M_S2
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_peak_acceleration
 from quakemesh.seismology.types import LEVEL_MAX

@@ -34,8 +34,8 @@ def list_alerts(cluster):
     return [item.alert for item in cluster.get_node(cluster.ordinary_nodes[0]).list_trusted_certificates()]
 
 
-def measure_alarmed_share(cluster):
-    stations, nodes = cluster.roster.stations, cluster.nodes
+def measure_alarmed_share(cluster, nodes=None):
+    stations, nodes = cluster.roster.stations, nodes or cluster.nodes
     area = b"".join(
         alert.get_alarm_area() for alert in list_alerts(cluster) if alert.is_live(cluster.wall_time)
     )
@@ -133,6 +133,34 @@ def test_shaking_needs_two_associators(sender_count, is_alarmed):
             )
     cluster.run_for(3)
     assert (measure_alarmed_share(cluster) > 0.5) == is_alarmed
+
+
+def schedule_patch(cluster, time_s):
+    """All nodes feel a wave. Return four adjacent ones whose shaking is strong 4 s after their picks."""
+    stations = cluster.roster.stations
+    offsets = np.hypot(stations.latitude - stations.latitude[0], stations.longitude - stations.longitude[0])
+    patch = list({stations.site_index[node]: node for node in offsets.argsort().tolist()}.values())[:4]
+    for node in cluster.nodes:
+        arrival_s = time_s + 0.001 * node
+        outputs = [PickerOutput(arrival_s + 0.05, Trigger(arrival_s, 0.1, 0.8, 14.0, PhaseHint.S))]
+        # A dense cell omits the update at 4 s unless it is urgent, which its level alone does not make it.
+        for duration_s, peak in [(1.0, 0.1), *[(4.0, 0.39)] * (node in patch)]:
+            update = AmplitudeUpdate(arrival_s, duration_s, peak, peak, 14.0, 0.45 * peak)
+            outputs.append(PickerOutput(arrival_s + duration_s, update))
+        cluster.schedule_picker_outputs(node, outputs)
+    return patch
+
+
+@pytest.mark.parametrize(("delay_s", "is_alarmed"), [(2, True), (12, False)])
+def test_patch_of_strong_shaking_widens_only_an_event_whose_waves_pass(monkeypatch, delay_s, is_alarmed):
+    edit_detections(monkeypatch, lambda detections, time_s: detections if time_s < FIRST_P_S + 1.5 else [])
+    cluster = build_cluster(replace(SMALL_QUAKE, magnitude=2.2, depth_km=14.0), duration_s=40, node_count=210)
+    cluster.start_sensors()
+    patch = schedule_patch(cluster, FIRST_P_S + delay_s)
+    cluster.run_until(FIRST_P_S + delay_s + 4)
+    assert (len(cluster.get_event_ids()), measure_alarmed_share(cluster)) == (1, 0)
+    cluster.run_for(1)
+    assert measure_alarmed_share(cluster, patch) == is_alarmed
 
 
 def count_level_reports(cluster, node, time_s):

@@ -266,12 +266,3 @@ def test_dense_neighborhood_forecasts_less_from_the_same_picks(monkeypatch):
         add_onsets(field := build_field(draw_stations(node_count, 1.5)), range(node_count), 0.5)
         levels.append(find_highest_level(field, 0.6))
     assert levels[1] < 0.6 * levels[0]
-
-
-@pytest.mark.xfail(reason="a neighborhood's level needs 11 sites", strict=True, raises=AssertionError)
-def test_strong_shaking_on_a_patch_of_soft_ground_alarms_it():
-    field = build_field(stations := draw_stations(2400, 9.5))
-    add_shaking(field, range(2400), 0.1)
-    add_shaking(field, patch := list_nearest_nodes(stations, 8), 1.0)
-    area = b"".join(map(forecast_shaking_area, find_peaks(field)))
-    assert (compute_area_intensity(area, stations.latitude[patch], stations.longitude[patch]) >= 4).all()

@@ -95,6 +95,11 @@ def test_late_update_reports_the_s_wave_on_the_p_pick():
     assert updates[5].peak_amplitude == pytest.approx(2.0, rel=0.15)
 
 
+def test_late_update_reports_a_small_rise_to_strong_shaking():
+    updates = select_updates(Signal(40).add_wave(5.0, 0.34).add_wave(12.5, 0.46, axis=0), 5.0)
+    assert next(update.duration_s for update in updates if update.peak_amplitude > 0.4) == 8
+
+
 def test_growing_rupture_keeps_updating_its_first_pick():
     updates = select_updates(Signal(40).add_wave(5.0, 0.1, decay_s=100).add_wave(9.5, 3.0), 5.0)
     assert updates[-1].peak_amplitude > 2.5

@@ -7,8 +7,8 @@ import numpy as np
 from cachetools import FIFOCache, LRUCache
 
 from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, AlarmArea, compute_area_intensity, list_zones
-from quakemesh.seismology.alarm_field import ALARM_INTENSITY, STRONG_AMPLITUDE_M_S2
 from quakemesh.seismology.alarm_rule import compute_level_forecast
+from quakemesh.seismology.alarm_score import ALARM_INTENSITY, STRONG_AMPLITUDE_M_S2
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import FloatArray, StationTable
 

@@ -29,7 +29,14 @@ from quakemesh.seismology.alarm_neighborhoods import (
     list_neighborhoods,
     sample_sites,
 )
-from quakemesh.seismology.alarm_score import MEASURED_GAIN, compute_onset_level, get_level
+from quakemesh.seismology.alarm_patches import PatchFinder
+from quakemesh.seismology.alarm_score import (
+    ALARM_INTENSITY,
+    MEASURED_GAIN,
+    STRONG_AMPLITUDE_M_S2,
+    compute_onset_level,
+    get_level,
+)
 from quakemesh.seismology.classification.gates import FORGED_NODE_COUNT_MAX
 from quakemesh.seismology.classification.model import load_model
 from quakemesh.seismology.geometry import LocalProjection, compute_distance_km, compute_median, unite_indexes
@@ -45,9 +52,6 @@ from quakemesh.seismology.types import (
     ShakingPeak,
     StationTable,
 )
-
-ALARM_INTENSITY, STRONG_AMPLITUDE_M_S2 = 4.0, 0.27
-"""The default threshold of an alarm, and the horizontal peak that it stands for."""
 
 PEAK_LEVEL_MIN = 0.12
 """A neighborhood with strong shaking always exceeds this level."""
@@ -116,6 +120,7 @@ class ShakingField:
         self._radii_km = np.nanmax(np.abs(points - self._centers[:, None]), axis=1)
         self._forecast_gains = np.interp([len(row) for row in rows], _DENSE_SITE_COUNTS, (1.0, _DENSE_GAIN))
         self._anchors = self._points[self._neighborhoods[:, 0]]
+        self._patches = PatchFinder(self._projection, self._points, self._neighborhoods)
         self._unalarmed_anchors: LRUCache[AlarmArea, BoolArray] = LRUCache(_CACHED_AREA_COUNT)
         self._observations: OrderedDict[tuple[int, float], Observation] = OrderedDict()
         # An associator adds thousands of records a second, and a view accesses one element 3 times as fast.
@@ -146,6 +151,7 @@ class ShakingField:
             self.has_updates = True
         if (level := get_level(observation)) >= _EVIDENCE_LEVEL_MIN:
             self._add_evidence(observation)
+        self._patches.add_observation(site, observation)
         interval_s = arrival_time - arrival_times[site]
         if interval_s > _SUSTAINED_DURATION_S:
             self._start_pick(site, observation)
@@ -224,6 +230,17 @@ class ShakingField:
             priorities[np.abs(anchors - center) <= peak.radius_km + ANCHOR_SPACING_KM / 2] = 0.0
             priorities[index] = 0.0
         return peaks
+
+    def find_patches(
+        self, now: float, start_time: float, area: AlarmArea, count_max: int = 16
+    ) -> list[ShakingPeak]:
+        """Return peaks for the patches that `area` does not alarm, from the picks since `start_time`."""
+        self._patches.discard_picks_after(now + WAVE_DURATION_S)
+        if not self._patches.has_strong_sites(start_time):
+            return []
+        is_live, has_pick = self.find_live_sites(), self._arrival_times >= start_time
+        required_counts = _count_shaken_sites((is_live | has_pick)[self._neighborhoods].sum(axis=1))
+        return self._patches.find_patches(area, start_time, has_pick, is_live, required_counts, count_max)
 
     def find_live_sites(self) -> BoolArray:
         is_working = self._is_node_live | self._is_node_late

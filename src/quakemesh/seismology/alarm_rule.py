@@ -15,8 +15,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, AlarmArea, build_zone
-from quakemesh.seismology.alarm_field import STRONG_AMPLITUDE_M_S2
-from quakemesh.seismology.alarm_score import get_level
+from quakemesh.seismology.alarm_score import STRONG_AMPLITUDE_M_S2, get_level
 from quakemesh.seismology.alarm_source import estimate_nearby_magnitude
 from quakemesh.seismology.geometry import compute_distance_km, compute_median
 from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_intensity, compute_peak_acceleration

@@ -9,6 +9,12 @@ from typing import Protocol
 
 from quakemesh.seismology.types import LEVEL_MAX, PhaseHint
 
+ALARM_INTENSITY, STRONG_AMPLITUDE_M_S2 = 4.0, 0.27
+"""The default threshold of an alarm, and the horizontal peak that it stands for."""
+
+PATCH_AMPLITUDE_M_S2 = 0.38
+"""Just below intensity 4.5. A few adjacent sites with this peak alarm, so each reports when it reaches it."""
+
 MEASURED_GAIN = 1.38
 """The forecast of lasting shaking, relative to its *measured level*: the level without a raise for growth."""
 

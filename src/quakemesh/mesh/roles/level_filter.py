@@ -9,8 +9,8 @@ from quakemesh.mesh.roles.shaking_events import get_latest_area, list_open_alert
 from quakemesh.protocol.messages import PickReport
 from quakemesh.seismology.alarm_area import AlarmArea
 from quakemesh.seismology.alarm_coverage import AlarmCoverage
-from quakemesh.seismology.alarm_field import MEASURED_SITE_SHARE, STRONG_AMPLITUDE_M_S2, WAVE_DURATION_S
-from quakemesh.seismology.alarm_score import compute_site_level
+from quakemesh.seismology.alarm_field import MEASURED_SITE_SHARE, WAVE_DURATION_S
+from quakemesh.seismology.alarm_score import PATCH_AMPLITUDE_M_S2, STRONG_AMPLITUDE_M_S2, compute_site_level
 from quakemesh.seismology.types import LEVEL_MAX
 
 _FIRST_PICK_COUNT = 6
@@ -33,6 +33,9 @@ class LevelFilter:
         self, report: PickReport, previous: PickReport | None, ratio_min: float = 1.0
     ) -> bool:
         """Return whether `report` is urgent, and has risen above an urgent `previous` by `ratio_min`."""
+        previous_amplitude = 0.0 if previous is None else previous.peak_amplitude
+        if previous_amplitude < PATCH_AMPLITUDE_M_S2 and self._can_complete_patch(report):
+            return True
         if not self.is_urgent(level := compute_site_level(report)):
             return False
         previous_level = 0.0 if previous is None else compute_site_level(previous)
@@ -41,7 +44,7 @@ class LevelFilter:
 
     def is_cell_urgent(self, report: PickReport, latest_reports: Iterable[PickReport]) -> bool:
         """An associator uses the first picks, or many sites, so a few later ones can wait for a batch."""
-        if self._member.is_network_small:
+        if self._member.is_network_small or self._can_complete_patch(report):
             return True
         arrival_time = report.pick.arrival_time
         reports = [item for item in latest_reports if item.pick.arrival_time > arrival_time - WAVE_DURATION_S]
@@ -51,6 +54,9 @@ class LevelFilter:
         return sum(compute_site_level(item) >= urgent_level for item in reports) >= MEASURED_SITE_SHARE * len(
             reports
         )
+
+    def _can_complete_patch(self, report: PickReport) -> bool:
+        return report.peak_amplitude >= PATCH_AMPLITUDE_M_S2 and self.is_urgent(PATCH_AMPLITUDE_M_S2)
 
     def _find_urgent_level(self) -> float:
         now = self._clock.wall

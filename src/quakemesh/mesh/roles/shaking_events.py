@@ -6,7 +6,7 @@ from operator import itemgetter
 
 from quakemesh.protocol.alerts import Alert
 from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity
-from quakemesh.seismology.alarm_field import ALARM_INTENSITY
+from quakemesh.seismology.alarm_score import ALARM_INTENSITY
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S
 from quakemesh.seismology.tracking.solutions import get_onset
@@ -64,6 +64,11 @@ def can_alarm(alert: Alert, now: float) -> bool:
     return alert.is_live(now + _DELIVERY_MARGIN_S)
 
 
+def get_earliest_pick_time(solution: Solution) -> float:
+    """Return a time that precedes all picks which `solution` explains."""
+    return solution.origin_time - _EARLY_MARGIN_S
+
+
 def _explains_peak(solution: Solution, peak: ShakingPeak) -> bool:
     distance_km = compute_distance_km(solution.latitude, solution.longitude, peak.latitude, peak.longitude)
     path_km = math.hypot(distance_km, solution.depth_km) + peak.radius_km
@@ -72,4 +77,4 @@ def _explains_peak(solution: Solution, peak: ShakingPeak) -> bool:
     onset_km = compute_distance_km(onset.latitude, onset.longitude, peak.latitude, peak.longitude)
     start_time = onset.time - float(onset_km) / P_VELOCITY_KM_S - _EARLY_MARGIN_S
     end_time = max(onset.time, solution.origin_time + path_km / S_VELOCITY_KM_S) + _LATE_MARGIN_S
-    return max(start_time, solution.origin_time - _EARLY_MARGIN_S) <= peak.arrival_time <= end_time
+    return max(start_time, get_earliest_pick_time(solution)) <= peak.arrival_time <= end_time

@@ -7,21 +7,23 @@ from typing import NamedTuple
 from quakemesh.mesh.roles.shaking_events import (
     DETECTOR_TIMEOUT_S,
     RENEWAL_LIFE_S,
+    can_alarm,
+    get_earliest_pick_time,
     get_latest_area,
     list_open_alerts,
     select_alert,
 )
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.messages import SHAKING_PEAK_COUNT_MAX
-from quakemesh.seismology.alarm_area import AlarmArea
+from quakemesh.seismology.alarm_area import AlarmArea, merge_areas
 from quakemesh.seismology.alarm_coverage import AlarmCoverage, Gain
 from quakemesh.seismology.alarm_field import (
     PEAK_LEVEL_MIN,
     QUAKE_FREQUENCY_HZ_MAX,
-    STRONG_AMPLITUDE_M_S2,
     ShakingField,
 )
 from quakemesh.seismology.alarm_rule import forecast_shaking_area
+from quakemesh.seismology.alarm_score import STRONG_AMPLITUDE_M_S2
 from quakemesh.seismology.alarm_source import estimate_nearby_source
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.types import (
@@ -77,7 +79,9 @@ class ShakingMonitor:
         if self._reviewed_time <= now < self._reviewed_time + interval_s:
             return ShakingReview(next_time=self._reviewed_time + interval_s)
         areas = [area, *(alert.get_alarm_area() for alert in open_alerts if alert.is_live(now))]
-        if peaks := field.find_peaks(now, PEAK_LEVEL_MIN, SHAKING_PEAK_COUNT_MAX, areas):
+        peaks = field.find_peaks(now, PEAK_LEVEL_MIN, SHAKING_PEAK_COUNT_MAX, areas)
+        peaks += self._find_patches(field, peaks, open_alerts, now)
+        if peaks:
             self._reviewed_time = now
         # An operator's cancellation is final for the shaking that preceded it.
         cancelled_times = [alert.issued_time for alert in alerts if alert.status == "cancelled"]
@@ -97,12 +101,12 @@ class ShakingMonitor:
                 is_proposed = detection is not None or (is_detected and not open_alerts)
                 gains[peak] = Gain.WIDENS if is_proposed else Gain.NONE
                 continue
-            zone = forecast_shaking_area(peak)
-            gains[peak] = self._coverage.measure_gain(alert.get_alarm_area(), zone, peak.radius_km)
+            gains[peak] = self._measure_gain(alert.get_alarm_area(), peak)
             if gains[peak] and not renewing_observations and not alert.is_live(now + RENEWAL_LIFE_S):
                 expiry_time = max(alert.expiry_time, now) + _EVIDENCE_LIFE_S_MIN
                 renewing_observations = field.list_observations(peak, expiry_time - PICK_AGE_S_MAX)
         due_peaks = sorted(filter(gains.__getitem__, peaks), key=gains.__getitem__, reverse=True)
+        del due_peaks[SHAKING_PEAK_COUNT_MAX:]
         if not due_peaks:
             deadlines = (peak.arrival_time + DETECTOR_TIMEOUT_S for peak in peaks if peak.is_strong)
             return ShakingReview(next_time=min((time for time in deadlines if time > now), default=math.inf))
@@ -118,6 +122,29 @@ class ShakingMonitor:
             detection,
             now + max(interval_s, _REPETITION_INTERVAL_S),
         )
+
+    def _find_patches(
+        self, field: ShakingField, peaks: Sequence[ShakingPeak], open_alerts: Sequence[Alert], now: float
+    ) -> list[ShakingPeak]:
+        """Return the patches that neither an alert nor the `peaks` that will widen it alarm."""
+        patches = []
+        for alert in open_alerts:
+            if can_alarm(alert, now):
+                area = alert.get_alarm_area()
+                zones = [
+                    forecast_shaking_area(peak)
+                    for peak in peaks
+                    if select_alert(peak, open_alerts, now) is alert
+                    and self._measure_gain(area, peak) is Gain.WIDENS
+                ]
+                start_time = get_earliest_pick_time(alert.solution)
+                patches += field.find_patches(
+                    now, start_time, merge_areas(area, *zones), SHAKING_PEAK_COUNT_MAX
+                )
+        return patches
+
+    def _measure_gain(self, area: AlarmArea, peak: ShakingPeak) -> Gain:
+        return self._coverage.measure_gain(area, forecast_shaking_area(peak), peak.radius_km)
 
     def _is_news(self, levels: tuple[float, ...], area: AlarmArea) -> bool:
         """Return whether the last report, which the committee may still be acting on, would alarm less."""

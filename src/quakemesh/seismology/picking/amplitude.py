@@ -4,6 +4,7 @@ import math
 
 from msgspec.structs import replace
 
+from quakemesh.seismology.alarm_score import PATCH_AMPLITUDE_M_S2
 from quakemesh.seismology.picking.level import LevelMeter
 from quakemesh.seismology.picking.onset import measure_frequency_hz, measure_peak
 from quakemesh.seismology.picking.sta_lta import StaLta, Vector
@@ -13,7 +14,10 @@ UPDATE_DURATIONS_S = (0.25, 0.5, 1.0, 2.0, 3.0)
 """An update is always emitted at these times after the onset."""
 
 LATE_UPDATE_GROWTH = 1.5
-"""After those, the peak is checked once a second and reported if it has grown by this factor."""
+"""After those, the peak is checked once a second and reported if it has grown by this factor.
+
+It is also reported when it reaches `PATCH_AMPLITUDE_M_S2`.
+"""
 
 DECAY_UPDATE_DURATIONS_S = (6.0, 12.0, 24.0)
 """The first trigger of continued shaking also reports at these times, until it has reported a weak coda.
@@ -102,8 +106,10 @@ class AmplitudeTracker:
         self._schedule_check()
         if duration_s <= UPDATE_DURATIONS_S[-1]:
             recent_peak = measure_peak(samples[-math.ceil(sample_count / 3) :])
-        elif peak >= LATE_UPDATE_GROWTH * self._reported_peak or (
-            reports_decay and duration_s in DECAY_UPDATE_DURATIONS_S and not self._has_reported_coda
+        elif (
+            peak >= LATE_UPDATE_GROWTH * self._reported_peak
+            or self._reported_peak < PATCH_AMPLITUDE_M_S2 <= peak
+            or (reports_decay and duration_s in DECAY_UPDATE_DURATIONS_S and not self._has_reported_coda)
         ):
             recent_peak = self._interval_peaks[-1]
         else:

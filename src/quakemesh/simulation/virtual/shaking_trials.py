@@ -11,6 +11,7 @@ from quakemesh.simulation.scenario import FaultSpec, KillFault, LinkSpec, QuakeS
 from quakemesh.simulation.virtual.cluster import VirtualCluster
 
 _FIRST_P_S = 12.0
+_NODE_COUNTS = {"towns": (16, 30, 60), "citywide": (30, 50, 100), "district": (300, 600, 1200)}
 
 
 class _Sequence(NamedTuple):
@@ -75,20 +76,26 @@ def _draw_damage(rng: random.Random) -> _Sequence:
     return _Sequence(quakes, faults=(fault,))
 
 
+def _draw_soft_ground(rng: random.Random) -> _Sequence:
+    """A small quake at the city's density shakes only its softest sites strongly."""
+    return _Sequence([_draw_quake(rng, 0, (2.5, 4.5), (0, 15))], 14, "district")
+
+
 FAMILIES: dict[str, Callable[[random.Random], _Sequence]] = {
     "pair": _draw_pair,
     "swarm": _draw_swarm,
     "two-towns": _draw_two_towns,
     "slow-rupture": _draw_slow_rupture,
     "damage": _draw_damage,
+    "soft-ground": _draw_soft_ground,
 }
 
 
 def build_shaking_cluster(family: str, seed: int, node_count: int | None = None) -> VirtualCluster:
-    """Without `node_count`, the network has 16 to 100 nodes."""
+    """Without `node_count`, the network has 16 to 100 nodes, or up to 1,200 in a district."""
     rng = random.Random(f"shaking {family} {seed}")
     sequence = FAMILIES[family](rng)
-    drawn_count = rng.choice([16, 30, 60] if sequence.layout == "towns" else [30, 50, 100])
+    drawn_count = rng.choice(_NODE_COUNTS[sequence.layout])
     duration_s = sequence.quakes[-1].first_p_s + sequence.tail_s
     scenario = Scenario(duration_s, LinkSpec(loss=0.01), tuple(sequence.quakes), faults=sequence.faults)
     site_delay_s = rng.choice([0.0, 0.2])
