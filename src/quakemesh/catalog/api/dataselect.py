@@ -8,8 +8,8 @@ import sqlalchemy as sa
 from aiohttp import web
 from pymseed import DataEncoding, MS3TraceList, nslc2sourceid
 
-from quakemesh.catalog.api.fdsn_errors import SERVICE_VERSIONS, build_no_data_response
-from quakemesh.catalog.api.fdsn_parameters import encode_wadl
+from quakemesh.catalog.api.fdsn_errors import build_no_data_response
+from quakemesh.catalog.api.fdsn_routes import build_service_routes
 from quakemesh.catalog.api.fdsn_streams import (
     CHANNEL_CODES,
     StreamParameters,
@@ -18,7 +18,6 @@ from quakemesh.catalog.api.fdsn_streams import (
 )
 from quakemesh.catalog.api.parameters import Parameters, Timestamp
 from quakemesh.catalog.context import CATALOG
-from quakemesh.catalog.private_channel import build_client_url
 from quakemesh.catalog.quakeml import NETWORK_CODE
 from quakemesh.catalog.recording_store import select_byte_counts, select_segments
 from quakemesh.protocol.waveforms import Segment
@@ -26,8 +25,6 @@ from quakemesh.protocol.waveforms import Segment
 RESPONSE_BYTES_MAX = 48 * 1024 * 1024
 
 _BASE_PATH = "/fdsnws/dataselect/1/"
-
-routes = web.RouteTableDef()
 
 
 class _QueryParameters(Parameters, frozen=True):
@@ -37,19 +34,7 @@ class _QueryParameters(Parameters, frozen=True):
     nodata: Literal["204", "404"] = "204"
 
 
-@routes.get(_BASE_PATH + "version")
-async def get_version(_request: web.Request) -> web.Response:
-    return web.Response(text=SERVICE_VERSIONS[_BASE_PATH])
-
-
-@routes.get(_BASE_PATH + "application.wadl")
-async def get_wadl(request: web.Request) -> web.Response:
-    body = encode_wadl(
-        str(build_client_url(request).with_path(_BASE_PATH)),
-        [StreamParameters, _QueryParameters],
-        ["queryauth"],
-    )
-    return web.Response(body=body, content_type="application/xml")
+routes = build_service_routes(_BASE_PATH, [StreamParameters, _QueryParameters], ["queryauth"])
 
 
 @routes.get(_BASE_PATH + "query")

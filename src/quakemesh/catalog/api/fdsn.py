@@ -5,8 +5,9 @@ from fnmatch import fnmatchcase
 import sqlalchemy as sa
 from aiohttp import web
 
-from quakemesh.catalog.api.fdsn_errors import SERVICE_VERSIONS, build_no_data_response
-from quakemesh.catalog.api.fdsn_parameters import ALIASES, QueryParameters, encode_wadl
+from quakemesh.catalog.api.fdsn_errors import build_no_data_response
+from quakemesh.catalog.api.fdsn_parameters import ALIASES, QueryParameters
+from quakemesh.catalog.api.fdsn_routes import build_service_routes
 from quakemesh.catalog.api.geojson import build_geojson_response
 from quakemesh.catalog.api.parameters import parse_parameters
 from quakemesh.catalog.context import CATALOG, Catalog
@@ -20,7 +21,6 @@ from quakemesh.catalog.event_store import (
 from quakemesh.catalog.events import Event
 from quakemesh.catalog.operators import require_operator
 from quakemesh.catalog.pick_store import PickQuery, select_picks
-from quakemesh.catalog.private_channel import build_client_url
 from quakemesh.catalog.quakeml import AGENCY_ID, MAGNITUDE_TYPE, EventDetail, encode_quakeml, get_event_type
 from quakemesh.formats.timestamps import format_time
 
@@ -31,20 +31,8 @@ _TEXT_HEADER = (
     "|MagType|Magnitude|MagAuthor|EventLocationName|EventType\n"
 )
 
-routes = web.RouteTableDef()
 
-
-@routes.get(_BASE_PATH + "version")
-async def get_version(_request: web.Request) -> web.Response:
-    return web.Response(text=SERVICE_VERSIONS[_BASE_PATH])
-
-
-@routes.get(_BASE_PATH + "application.wadl")
-async def get_wadl(request: web.Request) -> web.Response:
-    body = encode_wadl(
-        str(build_client_url(request).with_path(_BASE_PATH)), [QueryParameters], ["catalogs", "contributors"]
-    )
-    return web.Response(body=body, content_type="application/xml")
+routes = build_service_routes(_BASE_PATH, [QueryParameters], ["catalogs", "contributors"])
 
 
 @routes.get(_BASE_PATH + "{name:catalog|contributor}s")

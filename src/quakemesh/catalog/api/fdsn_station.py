@@ -7,12 +7,12 @@ from typing import Literal
 import sqlalchemy as sa
 from aiohttp import web
 
-from quakemesh.catalog.api.fdsn_errors import SERVICE_VERSIONS, build_no_data_response
-from quakemesh.catalog.api.fdsn_parameters import RegionParameters, encode_wadl
+from quakemesh.catalog.api.fdsn_errors import build_no_data_response
+from quakemesh.catalog.api.fdsn_parameters import RegionParameters
+from quakemesh.catalog.api.fdsn_routes import build_service_routes
 from quakemesh.catalog.api.fdsn_streams import StreamParameters, parse_operator_queries, split_patterns
 from quakemesh.catalog.api.parameters import Timestamp
 from quakemesh.catalog.context import CATALOG
-from quakemesh.catalog.private_channel import build_client_url
 from quakemesh.catalog.station_epochs import StationEpoch, select_station_epochs
 from quakemesh.catalog.stationxml import Inventory, Level, encode_station_text, encode_stationxml
 from quakemesh.protocol.roster import Roster
@@ -21,8 +21,6 @@ MATCH_COUNT_MAX = 400_000
 """Comparisons of a station code with a pattern, in one request."""
 
 _BASE_PATH = "/fdsnws/station/1/"
-
-routes = web.RouteTableDef()
 
 
 class _QueryParameters(RegionParameters, frozen=True):
@@ -51,19 +49,7 @@ class _QueryParameters(RegionParameters, frozen=True):
 _Query = tuple[StreamParameters, _QueryParameters]
 
 
-@routes.get(_BASE_PATH + "version")
-async def get_version(_request: web.Request) -> web.Response:
-    return web.Response(text=SERVICE_VERSIONS[_BASE_PATH])
-
-
-@routes.get(_BASE_PATH + "application.wadl")
-async def get_wadl(request: web.Request) -> web.Response:
-    body = encode_wadl(
-        str(build_client_url(request).with_path(_BASE_PATH)),
-        [StreamParameters, _QueryParameters],
-        ["queryauth"],
-    )
-    return web.Response(body=body, content_type="application/xml")
+routes = build_service_routes(_BASE_PATH, [StreamParameters, _QueryParameters], ["queryauth"])
 
 
 @routes.get(_BASE_PATH + "query")
