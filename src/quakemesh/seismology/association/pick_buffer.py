@@ -152,18 +152,6 @@ class PickBuffer:
             if other.first.arrival_time < pick.first.arrival_time and self._is_claimed(other)
         ]
 
-    def find_strongest_time(self, row: int, end_time: float) -> float:
-        """Return the arrival time of the strongest pick of the site of `row`, from that row to `end_time`."""
-        strongest = first = self._picks[row].first
-        for later in self._site_picks[self._picks[row].site]:
-            item = later.first
-            if (
-                first.arrival_time < item.arrival_time < end_time
-                and item.peak_amplitude > strongest.peak_amplitude
-            ):
-                strongest = item
-        return strongest.arrival_time
-
     def drop_repeats(self, rows: IndexArray) -> IndexArray:
         """Return only the first of `rows` at each site if repeats are common, since those are S picks."""
         rows = rows[self.times[rows].argsort(kind="stable")]

@@ -21,7 +21,6 @@ NEIGHBOR_COUNT = 56
 _BLOCK_SIZE_MAX = 12
 _DISTANCE_COUNT_MAX = 16_384  # In memory at once.
 _REGION_BLOCK_COUNT = 7
-_PARTIAL_VIEW_SHARE = 0.7
 _OUTLIER_SHARE = 0.01
 # A node is late from the first of these delays, and faulty from the second.
 _LATE_DELAY_RANGE_S = (1.2, 8.0)
@@ -103,7 +102,6 @@ class SiteMap:
         self.node_counts = np.bincount(self._node_sites)
         self.is_live: BoolArray = np.ones(self.site_count, dtype=np.bool_)
         self.live_site_count = self.site_count
-        self._is_partial_view = len(node_indexes) < _PARTIAL_VIEW_SHARE * len(stations.site_index)
         clipped = _clip_outliers(self.positions[:2])
         self.aperture_km = float(np.hypot(*np.ptp(clipped, axis=1)))
 
@@ -116,11 +114,6 @@ class SiteMap:
         shape = (self.site_count, min(NEIGHBOR_COUNT, self.site_count))
         self._neighbors = np.zeros(shape, dtype=np.min_scalar_type(self.site_count))
         self._has_neighbors = np.zeros(self.site_count, dtype=np.bool_)
-
-    @property
-    def has_other_districts(self) -> bool:
-        """Whether this is a mostly reachable part of a larger network, whose other parts detect too."""
-        return self._is_partial_view and self.live_site_count > max(self.site_count / 2, LARGE_SITE_COUNT)
 
     def get_site(self, node_index: int) -> int | None:
         """Return None for a node that this detector does not cover."""
