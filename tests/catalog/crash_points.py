@@ -90,4 +90,4 @@ def run_crashing_command(crash_step, config, *arguments):
     for target, name in ((sa.Engine, "commit"), (sa.Pool, "checkin")):
         sa.event.listen(target, name, lambda *_: count_step())
     with config_file.with_name("output").open("w") as file, contextlib.redirect_stdout(file):
-        catalog_cli._commands([*map(str, arguments), "--config", str(config_file)])
+        catalog_cli.build_group()([*map(str, arguments), "--config", str(config_file)])
