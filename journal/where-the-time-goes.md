@@ -374,3 +374,10 @@ On one machine (the scenario of three quakes above, three alternating runs), `f4
 
 Against 07bd3b8, `cf51474` took p50 1.46, 1.56 and 1.68 s, and p99 2.21, 2.15 and 2.50 s, with 61 to 74 alarmed after the S wave, and passed three times. The release took p50 2.48, 2.10 and 1.90 s, and p99 5.58, 3.50 and 4.59 s,
 with 5,900 to 16,500 after the S wave, and failed three times. Its first and third runs were on a contended host, and it has the older stand-in, so this overstates the product's gain.
+
+## Run 5: the release
+
+**The questions.** Each of run 4's three failures has a repair that was shown only on one machine. One machine cannot hold 248 gateways in four domains, the uploads of 38,000 real nodes, or districts of
+1,536 nodes beside one another. So: do all pages stay warned when gateways die across machines, does the catalog keep up with twelve large quakes, and do the alarms of small patches hold, without slowing the large quakes'?
+
+A rehearsal at a tenth of the size comes first, on 112 cores, with the city's load per core: 3,800 nodes on 64, and 262,500 subscribers on 8 gateway cores. The whole city then needs run 4's 928 cores, since fewer were saturated.
