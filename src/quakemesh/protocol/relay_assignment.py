@@ -15,6 +15,7 @@ from quakemesh.seismology.types import IndexArray
 
 RELAY_COUNT = 3
 
+_SPARE_COUNT = 6
 _CELLS_PER_RELAY = 4
 """The mean number of other cells for which a node is eligible, however few nodes are reachable."""
 _GATEWAY_COUNT = 2
@@ -31,6 +32,7 @@ class RelayAssignment:
         self._roster = roster
         self.is_needed = roster.has_unreachable_nodes
         self._select_cell_relays = lru_cache(maxsize=1024)(self._compute_cell_relays)
+        self._select_spare_relays = lru_cache(maxsize=1)(self._compute_spare_relays)
         self._select_ipv6_relays = lru_cache(maxsize=1024)(self._compute_ipv6_relays)
 
     def needs_relays(self, node_index: int) -> bool:
@@ -45,6 +47,12 @@ class RelayAssignment:
         is_ipv6_only = self._roster.is_ipv6_only(node_index)
         return self._select_ipv6_relays(cell) if is_ipv6_only else self._select_cell_relays(cell)
 
+    def select_spare_relays(self, node_index: int) -> tuple[int, ...]:
+        """Return further homes of the district, through which a cell talks after its relays have failed."""
+        if not self.needs_relays(node_index) or self._roster.is_ipv6_only(node_index):
+            return ()
+        return self._select_spare_relays(self._roster.topology.get_cell(node_index))
+
     def select_fallback_relays(self, node_index: int) -> tuple[int, ...]:
         """Return at most two gateways, which find a node after all its relays have failed or moved."""
         gateways = self._roster.gateway_indexes if self.needs_relays(node_index) else []
@@ -57,11 +65,8 @@ class RelayAssignment:
         members = topology.cell_members[cell]
         # Unlike the number of a cell, its first member rarely changes with the roster version.
         seed = int(members[0])
-        district = topology.get_district(seed)
-        assert district is not None
-        cells = topology.district_cells[district]
-        district_members = np.concatenate(topology.cell_members[cells.start : cells.stop])
-        eligible = self._shuffle_reachable(district_members, seed, _CELLS_PER_RELAY / len(cells))
+        cells = self._list_district_cells(seed)
+        eligible = self._shuffle_reachable(np.concatenate(cells), seed, _CELLS_PER_RELAY / len(cells))
         outside = [node for node in eligible if topology.get_cell(node) != cell]
         # Relays are needed most when the aggregators have failed.
         aggregators = topology.rank_aggregators(cell)[:REPLICA_COUNT]
@@ -73,18 +78,27 @@ class RelayAssignment:
         nodes = inside[:1] + outside + inside[1:]
         return tuple((nodes if len(nodes) > 1 else nodes + gateways[:1])[:RELAY_COUNT])
 
+    def _compute_spare_relays(self, cell: int) -> tuple[int, ...]:
+        seed, relays = int(self._roster.topology.cell_members[cell][0]), self._select_cell_relays(cell)
+        homes = self._shuffle_reachable(np.concatenate(self._list_district_cells(seed)), seed)
+        return tuple(home for home in homes if home not in relays)[:_SPARE_COUNT]
+
     def _compute_ipv6_relays(self, cell: int) -> tuple[int, ...]:
         """The homes without IPv4 need relays that are reachable by both protocols."""
         roster, topology = self._roster, self._roster.topology
         seed = int(topology.cell_members[cell][0])
-        cells = topology.district_cells[cast(int, topology.get_district(seed))]
-        candidates = np.concatenate(topology.cell_members[cells.start : cells.stop]), roster.gateway_indexes
+        candidates = np.concatenate(self._list_district_cells(seed)), roster.gateway_indexes
         homes, gateways = (
             list(filter(roster.has_ipv6, self._shuffle_reachable(np.array(members, dtype=np.int64), seed)))
             for members in candidates
         )
         first = gateways[:1] if len(roster.sensor_indexes) <= _GATEWAY_CLIENT_COUNT_MAX else []
         return tuple(dict.fromkeys(first + homes + gateways))[:RELAY_COUNT]
+
+    def _list_district_cells(self, node_index: int) -> list[IndexArray]:
+        topology = self._roster.topology
+        cells = topology.district_cells[cast(int, topology.get_district(node_index))]
+        return topology.cell_members[cells.start : cells.stop]
 
     def _shuffle_reachable(self, members: IndexArray, seed: int, share: float = 1.0) -> list[int]:
         """Return about `share` of the reachable `members`, ordered by rendezvous hashing."""

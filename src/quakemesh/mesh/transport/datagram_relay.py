@@ -118,13 +118,20 @@ class DatagramRelay:
     def _forward_frame(self, target: Link, frame: RelayedDatagram) -> bool:
         """Return whether `frame` was sent or queued."""
         now, is_trusted = self._table.clock.monotonic, self._is_address_trusted(target)
-        if is_trusted:
+        if is_trusted and self._has_probably_failed(target) and not self._table.uplink.is_idle:
+            self._table.counters["dropped.congested"] += 1
+        elif is_trusted:
             self._table.send_frame(target, frame, target.address)
         if (target.unconfirmed_address or not is_trusted) and now - target.direct_time < PATH_LIFETIME_S:
             self._queue.append(_QueuedFrame(target.peer, frame, now))
             self._validator.challenge_source(target)
             return True
         return is_trusted
+
+    def _has_probably_failed(self, link: Link) -> bool:
+        """A home that has missed its keepalives gets a datagram only if its router keeps mappings longer."""
+        silence_s = self._table.clock.monotonic - link.direct_time
+        return silence_s >= PATH_LIFETIME_S and not self._table.roster.is_reachable[link.peer]
 
     def _is_address_trusted(self, link: Link) -> bool:
         table = self._table

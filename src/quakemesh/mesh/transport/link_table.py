@@ -23,6 +23,8 @@ PEER_COUNT_MAX = 8192
 PATH_LIFETIME_S = 28.0
 """Some routers drop a UDP mapping that has been idle for 30 s."""
 
+_RESPONSE_TIMEOUT_S = 1.0
+_WORKING_RELAY_COUNT_MIN = 2
 _MESSAGE_RATE_PER_S = 200.0
 _MESSAGE_BURST = 600.0
 _INVALID_MESSAGE_COST = 20.0
@@ -141,7 +143,26 @@ class LinkTable:
         self.roster, self.relay_assignment = roster, RelayAssignment(roster)
 
     def select_relays(self, peer: int) -> tuple[int, ...]:
-        return self.families.select_relays(self.relay_assignment, peer)
+        return self.select_working_relays(peer) or self.families.select_relays(self.relay_assignment, peer)
+
+    def select_working_relays(self, peer: int) -> tuple[int, ...]:
+        """A cell shares its relays, so this node's keepalives show which of them reach another member."""
+        assignment, get_cell = self.relay_assignment, self.roster.topology.get_cell
+        relays = assignment.select_relays(self.node_index)
+        if get_cell(peer) != get_cell(self.node_index) or relays != assignment.select_relays(peer):
+            return ()
+        if self.needs_spare_relays():
+            relays += assignment.select_spare_relays(self.node_index)
+        return tuple(filter(self._is_relay_working, relays))[: len(assignment.select_relays(peer))]
+
+    def needs_spare_relays(self) -> bool:
+        relays = self.relay_assignment.select_relays(self.node_index)
+        failed_count = sum(map(self.is_unanswered, relays))
+        return failed_count > 0 and len(relays) - failed_count < _WORKING_RELAY_COUNT_MIN
+
+    def is_unanswered(self, peer: int) -> bool:
+        link = self.links.get(peer)
+        return link is not None and self.clock.monotonic - link.unanswered_since >= _RESPONSE_TIMEOUT_S
 
     def open_link(self, peer: int) -> Link | None:
         """Return the link to `peer`, created if necessary, or None if `peer` has no valid key."""
@@ -196,6 +217,11 @@ class LinkTable:
             self.outbox.append(Datagram(peer, address, payload, message_type))
             self.uplink.add_datagram(payload, message_type)
             self.counters["sent." + message_type] += 1
+
+    def _is_relay_working(self, relay: int) -> bool:
+        link = self.links.get(relay)
+        is_heard = link is not None and self.clock.monotonic - link.direct_time < PATH_LIFETIME_S
+        return is_heard and not self.is_unanswered(relay)
 
     def _create_link(self, peer: int) -> Link:
         if peer == self.node_index:

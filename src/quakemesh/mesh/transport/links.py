@@ -174,7 +174,8 @@ class Links:
             return [link.relay, None] if may_be_open else [link.relay]
         if link.relay is None and is_reachable and not self._puncher.is_behind_own_router(link.address):
             return [None]
-        relays = dict.fromkeys((link.relay, *table.select_relays(link.peer)))
+        last_relay = None if link.relay is None or table.is_unanswered(link.relay) else link.relay
+        relays = dict.fromkeys((last_relay, *table.select_relays(link.peer)))
         usable = [relay for relay in relays if relay not in (None, link.peer, table.node_index)]
         paths = [None, *usable] if is_reachable or link.has_direct_path(now) else [*usable, None]
         # The paths take turns at being first, so that a failed one is left even while no uplink is idle.

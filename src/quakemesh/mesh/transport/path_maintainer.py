@@ -18,7 +18,7 @@ REMEMBERED_PEER_COUNT_MAX = 256
 # This leaves two rounds for retries before the path expires.
 _ROUNDS_PER_KEEPALIVE = 5
 _KEEPALIVE_AGE_S = (_ROUNDS_PER_KEEPALIVE - 0.5) * MAINTENANCE_INTERVAL_S
-_RESPONSE_TIMEOUT_S = 1.0
+_RETRY_AGE_S_MAX = 1.5 * MAINTENANCE_INTERVAL_S
 _STANDBY_COUNT = 4
 _LOOKUP_COUNT_MAX = 6
 # After a power cut, all nodes look up their cells at once, so those of a large network go more slowly.
@@ -89,14 +89,16 @@ class PathMaintainer:
         has_no_relay = assignment.needs_relays(table.node_index) and all(map(self._is_unanswered, targets))
         if has_no_relay:
             targets += filter(None, map(table.open_link, assignment.select_fallback_relays(table.node_index)))
-        if has_no_relay or self._round_count == 0:
+        if (has_no_relay and not table.select_working_relays(table.node_index)) or self._round_count == 0:
             # Without a relay, an expired path reopens only if both of its ends keep sending.
             is_full_round = self._round_count % _ROUNDS_PER_KEEPALIVE == 0
             cutoff_time = -math.inf if is_full_round else table.clock.monotonic - PATH_LIFETIME_S
             targets += [link for link in self._list_recent_links() if link.direct_time >= cutoff_time]
+        targets += self._open_spare_links()
         self._round_count += 1
+        failure_time = self._find_failure_time()
         for link in {link.peer: link for link in targets}.values():
-            self._send_keepalive(link)
+            self._send_keepalive(link, failure_time)
         if not assignment.is_needed:
             return math.inf
         # A node that hears nobody has probably lost its own link.
@@ -118,6 +120,31 @@ class PathMaintainer:
         self._relay_expiry_times = {relay: time for relay, time in expiry_times.items() if time > now}
         return list(filter(None, map(table.open_link, self._relay_expiry_times)))
 
+    def _open_spare_links(self) -> list[Link]:
+        """Those that have failed too are retried only as often as a working one gets a keepalive."""
+        table, now = self._table, self._table.clock.monotonic
+        if not table.needs_spare_relays():
+            return []
+        links = filter(
+            None, map(table.open_link, table.relay_assignment.select_spare_relays(table.node_index))
+        )
+        is_full_round = self._round_count % _ROUNDS_PER_KEEPALIVE == 0
+        return [link for link in links if is_full_round or now - link.unanswered_since < _RETRY_AGE_S_MAX]
+
+    def _find_failure_time(self) -> float:
+        """Return when a relay or aggregator last stopped answering. The other relays may have failed too."""
+        table, topology = self._table, self._table.roster.topology
+        if (cell := topology.get_cell(table.node_index)) is None:
+            return -math.inf
+        peers = (
+            table.relay_assignment.select_relays(table.node_index)
+            + topology.rank_aggregators(cell)[:REPLICA_COUNT]
+        )
+        return max(
+            (table.links[peer].unanswered_since for peer in filter(table.is_unanswered, peers)),
+            default=-math.inf,
+        )
+
     def _list_recent_links(self) -> list[Link]:
         cutoff_time = self._table.clock.monotonic - _REMEMBERED_AGE_S_MAX
         if self._start_time < cutoff_time:
@@ -130,11 +157,11 @@ class PathMaintainer:
         return list(islice(links, REMEMBERED_PEER_COUNT_MAX))
 
     def _is_unanswered(self, link: Link) -> bool:
-        return self._table.clock.monotonic - link.unanswered_since >= _RESPONSE_TIMEOUT_S
+        return self._table.is_unanswered(link.peer)
 
-    def _send_keepalive(self, link: Link) -> None:
+    def _send_keepalive(self, link: Link, failure_time: float) -> None:
         now = self._table.clock.monotonic
-        if now - link.validated_time >= _KEEPALIVE_AGE_S:
+        if now - link.validated_time >= _KEEPALIVE_AGE_S or link.validated_time < failure_time:
             link.expect_answer(now)
             for address in filter(None, (link.address, link.unconfirmed_address)):
                 self._validator.challenge_address(link, address)
@@ -154,13 +181,19 @@ class PathMaintainer:
 
     def _look_up_unanswered_peers(self) -> None:
         """Most of them have failed and not moved, so this is paced to protect the gateways."""
-        assignment, lookup_count = self._table.relay_assignment, 0
+        lookup_count = 0
         for link in list(islice(reversed(self._table.links.values()), REMEMBERED_PEER_COUNT_MAX)):
-            if link.needs_lookup and self._is_unanswered(link) and lookup_count < _LOOKUP_COUNT_MAX:
-                relays = self._table.select_relays(link.peer) + assignment.select_fallback_relays(link.peer)
-                if self._puncher.start_exchange(link, relays):
-                    link.needs_lookup = False
-                    lookup_count += 1
+            is_due = link.needs_lookup and self._is_unanswered(link) and lookup_count < _LOOKUP_COUNT_MAX
+            if is_due and self._puncher.start_exchange(link, self._select_lookup_relays(link.peer)):
+                link.needs_lookup = False
+                lookup_count += 1
+
+    def _select_lookup_relays(self, peer: int) -> tuple[int, ...]:
+        """The gateways are asked only if no relay is known to work, since they serve the whole network."""
+        table = self._table
+        if set(relays := table.select_working_relays(peer)) - {peer}:
+            return relays
+        return table.select_relays(peer) + table.relay_assignment.select_fallback_relays(peer)
 
     def _look_up_cell_members(self) -> None:
         """Homes that know each other's addresses can open a path without a relay, if both of them send.
