@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from itertools import filterfalse
 
 from quakemesh.mesh.context import NodeContext, NodePart
-from quakemesh.mesh.dissemination.announcements import announce_entry
+from quakemesh.mesh.dissemination.member_sender import MemberSender
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.roles.candidates import RESULT_AGE_S_MAX
 from quakemesh.protocol.messages import Role
@@ -17,8 +17,11 @@ _DIGEST_COUNT_MAX = 4
 
 
 class AbsentMembers(NodePart):
-    def __init__(self, context: NodeContext, list_live_entries: Callable[[], list[TableEntry]]) -> None:
+    def __init__(
+        self, context: NodeContext, sender: MemberSender, list_live_entries: Callable[[], list[TableEntry]]
+    ) -> None:
         super().__init__(context)
+        self._sender = sender
         self._list_live_entries = list_live_entries
         # In the order in which they get the next digest.
         self._absent_members: list[int] = []
@@ -75,7 +78,7 @@ class AbsentMembers(NodePart):
         else:
             # On a busy host, each of the three hops of a digest's exchange can wait for seconds.
             for entry in entries:
-                announce_entry(self._channel, sorted(own_share), Role.MEMBER, entry, needs_ack=False)
+                self._sender.send_entry(entry, sorted(own_share), needs_ack=False)
         self._send_digests([peer for peer in absent[:_DIGEST_COUNT_MAX] if peer not in own_share])
         self._probe_through_members(absent[:_DIGEST_COUNT_MAX])
         self._absent_members = absent[_DIGEST_COUNT_MAX:] + absent[:_DIGEST_COUNT_MAX]

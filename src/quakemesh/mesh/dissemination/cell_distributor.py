@@ -14,7 +14,7 @@ from cachetools import FIFOCache
 
 from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.absent_members import AbsentMembers
-from quakemesh.mesh.dissemination.announcements import announce_entry
+from quakemesh.mesh.dissemination.member_sender import MemberSender
 from quakemesh.mesh.dissemination.shared_delivery import SharedDelivery
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.dissemination.urgency import EVENT_COUNT_MAX, UrgencyFilter
@@ -46,8 +46,9 @@ class CellDistributor(NodePart):
         self._distributed_events: FIFOCache[str, _Event] = FIFOCache(EVENT_COUNT_MAX)
         self._urgency = UrgencyFilter(self._member, self._clock)
         self._thresholds: dict[int, float] = {}
-        self.absent_members = AbsentMembers(context, self._list_live_entries)
-        self.shared_delivery = SharedDelivery(context, self.absent_members)
+        self._sender = MemberSender(context)
+        self.absent_members = AbsentMembers(context, self._sender, self._list_live_entries)
+        self.shared_delivery = SharedDelivery(context, self._sender, self.absent_members)
         self._distributed_digest = 0
         # A member with one of these digests lacks only refinements that are still to be sent.
         self._held_digests: deque[int] = deque(maxlen=_HELD_DIGEST_COUNT_MAX)
@@ -70,7 +71,7 @@ class CellDistributor(NodePart):
         event.outdated_members = other_members if is_update else set()
         is_last_widening = self._has_just_alarmed_network(event)
         if not is_update:
-            announce_entry(self._channel, sorted(other_members), Role.MEMBER, entry, needs_ack=False)
+            self._sender.send_entry(entry, sorted(other_members), needs_ack=False)
         elif is_last_widening:
             # Members that were alarmed earlier send urgent levels until they have such a version.
             self._send_refinements(can_wait=False)
@@ -128,7 +129,7 @@ class CellDistributor(NodePart):
         position = self._routes.get_own_route(Role.AGGREGATOR).get_own_position()
         start = position * len(members) // REPLICA_COUNT
         self.absent_members.expect_answers(members)
-        announce_entry(self._channel, members[start:] + members[:start], Role.MEMBER, entry)
+        self._sender.send_entry(entry, members[start:] + members[:start])
 
     def _send_refinements(self, can_wait: bool = True) -> None:
         is_network_small, is_congested = self._member.is_network_small, self._detector.health.is_congested
@@ -148,7 +149,7 @@ class CellDistributor(NodePart):
                     and event.entry.can_start_warning(self._clock)
                 ):
                     self.absent_members.expect_answers(members)
-                announce_entry(self._channel, members, Role.MEMBER, event.entry, needs_ack)
+                self._sender.send_entry(event.entry, members, needs_ack)
 
 
 def _is_update(previous: TableEntry, entry: TableEntry) -> bool:

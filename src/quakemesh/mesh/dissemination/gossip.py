@@ -16,6 +16,7 @@ from quakemesh.mesh.dissemination.deliverer import Deliverer
 from quakemesh.mesh.dissemination.distributor import Distributor
 from quakemesh.mesh.dissemination.emergency_trust import EmergencyTrust
 from quakemesh.mesh.dissemination.event_table import is_superseded
+from quakemesh.mesh.dissemination.fallback_repair import FallbackRepair
 from quakemesh.mesh.dissemination.fork_resolver import ForkResolver
 from quakemesh.mesh.dissemination.link_receiver import LinkReceiver
 from quakemesh.mesh.dissemination.repair import Repair
@@ -58,6 +59,7 @@ class Gossip(NodePart):
         self._distributor = Distributor(context)
         self._deliverer = Deliverer(context, self._distributor, on_events_changed)
         self._repair = Repair(context)
+        self._fallback_repair = FallbackRepair(context, self._repair)
         self._deadlines = Deadlines(context, self._repair, clock_monitor, on_events_changed)
         self._channel.stamp_announcement = self._deadlines.stamp_announcement
         self._emergency_trust = EmergencyTrust(context, self._deliverer, self._repair, on_events_changed)

@@ -12,7 +12,7 @@ from cachetools import FIFOCache
 
 from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.absent_members import AbsentMembers
-from quakemesh.mesh.dissemination.announcements import announce_entry
+from quakemesh.mesh.dissemination.member_sender import MemberSender
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.dissemination.urgency import EVENT_COUNT_MAX
 from quakemesh.protocol.alerts import Alert
@@ -38,8 +38,9 @@ class _Delivery:
 
 
 class SharedDelivery(NodePart):
-    def __init__(self, context: NodeContext, absent_members: AbsentMembers) -> None:
+    def __init__(self, context: NodeContext, sender: MemberSender, absent_members: AbsentMembers) -> None:
         super().__init__(context)
+        self._sender = sender
         self._absent_members = absent_members
         self._deliveries: FIFOCache[str, _Delivery] = FIFOCache(EVENT_COUNT_MAX)
         # A report can arrive before the version does.
@@ -62,9 +63,9 @@ class SharedDelivery(NodePart):
         for table in (delivery.awaited, delivery.delegated):
             table.pop(self._member.node_index, None)
         # Another aggregator's own path from the associators may be slower.
-        announce_entry(self._channel, set(self._list_siblings()) - set(own), Role.MEMBER, entry, False)
+        self._sender.send_entry(entry, set(self._list_siblings()) - set(own), False)
         self._send_reliably(entry, own)
-        announce_entry(self._channel, set(following) - set(self._list_siblings()), Role.MEMBER, entry, False)
+        self._sender.send_entry(entry, set(following) - set(self._list_siblings()), False)
         delivery.departure_time = min(delivery.departure_time, self._channel.get_departure_time())
         self._takeover_timer.start(self._get_takeover_delay_s(delivery))
 
@@ -92,7 +93,7 @@ class SharedDelivery(NodePart):
 
     def _send_reliably(self, entry: TableEntry, members: list[int]) -> None:
         self._absent_members.expect_answers(members)
-        announce_entry(self._channel, members, Role.MEMBER, entry)
+        self._sender.send_entry(entry, members)
 
     def _send_reports(self) -> None:
         self._report_timer.cancel()

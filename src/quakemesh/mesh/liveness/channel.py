@@ -84,6 +84,8 @@ class Channel:
         """Returns the form in which an announcement is transmitted now."""
         self.get_event_digest: Callable[[], int | None] = lambda: None
         self.on_peer_digest: Callable[[int], None] = lambda event_digest: None
+        self.on_different_digest: Callable[[int], None] = lambda peer: None
+        """Called when any acknowledgement shows that a peer holds events, and not the same as this node."""
         self.on_announced: Callable[[int, Announcement], None] = lambda peer, announcement: None
         """Called when a peer has acknowledged an announcement."""
         self.on_received: Callable[[int, float], None] = lambda peer, outage_s: None
@@ -296,6 +298,8 @@ class Channel:
             and message.role is not Role.MEMBER
         ):
             self.on_peer_digest(ack.event_digest)
+        if ack.event_digest and ack.event_digest != self.get_event_digest():
+            self.on_different_digest(peer)
         if isinstance(message, Announcement):
             self.on_announced(peer, message)
         elif ack.epoch is not None and isinstance(message, (Heartbeat, Ping)):

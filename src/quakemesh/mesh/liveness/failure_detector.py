@@ -119,6 +119,11 @@ class FailureDetector:
         age_s = self._clock.monotonic - self.get_timeout_time(peer)
         return peer in self.suspects and age_s <= age_s_max * (self.health.timeout_s / TIMEOUT_S_MIN)
 
+    def has_unanswered_timeout(self, peer: int) -> bool:
+        """Unlike a suspicion, this includes the timeouts of an isolated node."""
+        state = self._peers.get(peer, _UNKNOWN_PEER)
+        return state.timeout_time > state.ack_time
+
     def has_lacked_majority(self, epoch: Epoch) -> bool:
         """Return whether `epoch` has no majority without the members that failed lately, even briefly."""
         cutoff_time = self._clock.monotonic - _MAJORITY_LOSS_AGE_S_MAX
