@@ -16,6 +16,7 @@ from quakemesh.seismology.association.site_map import SiteMap
 from quakemesh.seismology.classification.model import Model
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S
+from quakemesh.seismology.tracking.common_source import have_unobserved_source
 from quakemesh.seismology.tracking.events import is_same_p_wave, is_same_quake
 from quakemesh.seismology.tracking.separation_features import KnownQuake, LaterWave
 from quakemesh.seismology.tracking.solutions import get_onset, mark_separation
@@ -40,6 +41,8 @@ def is_explained(
     """Return whether one of `quakes` can have caused the picks of `track`, even after a clock step."""
     rules = (_is_in_rupture, _continues_lost_p_wave, _was_overtaken, _follows_burst)
     if any(rule(quake, track) for quake in quakes for rule in rules):
+        return True
+    if any(quake.track and have_unobserved_source(sites, quake.track, track) for quake in quakes):
         return True
     for clock_step_s in {0.0, track.clock_error_s}:
         wave = LaterWave(sites, picks, track, clock_step_s)
