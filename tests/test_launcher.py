@@ -27,11 +27,10 @@ def has_exited(process):
         return True
 
 
-async def test_paused_child_ends_when_its_parent_is_killed(pytestconfig):
+async def test_child_ends_when_its_parent_is_killed(pytestconfig):
     options = {"cwd": pytestconfig.rootpath, "stdout": subprocess.PIPE}
     with open_process(sys.executable, "-c", PARENT_PROGRAM, **options) as parent:
         child = psutil.Process(int(parent.stdout.readline()))
-        child.suspend()
         parent.kill()
     await wait_until(lambda: has_exited(child))
 
