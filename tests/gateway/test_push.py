@@ -78,10 +78,10 @@ def start_sender(exit_stack, tmp_path, caplog, monkeypatch):
         monkeypatch.setattr(connection, "STREAM_COUNT", stream_count)
         monkeypatch.setattr(connection, "REQUEST_TIMEOUT_S", timeout_s)
         catalog, config = create_push_setup(tmp_path, *(service.url for service in services))
-        config = replace(config, **fields)
+        config = replace(config, **{"refresh_interval_s": 0.1} | fields)
         await exit_stack.enter_async_context(catalog.serve_catalog())
         await save_devices(config, devices)
-        push_sender = Sender(replace(config, refresh_interval_s=0.1), 0, roles=roles)
+        push_sender = Sender(config, 0, roles=roles)
         for update in history:
             push_sender.publish(update)
         exit_stack.push_async_callback(cancel_task, asyncio.create_task(push_sender.run(lambda: None)))
@@ -89,6 +89,18 @@ def start_sender(exit_stack, tmp_path, caplog, monkeypatch):
         return push_sender, config
 
     return start
+
+
+async def test_subscription_gets_an_alarm_that_precedes_the_next_refresh(
+    network, start_receiver, start_sender
+):
+    service = await start_receiver()
+    push_sender, config = await start_sender(
+        [service], [Device(f"{service.url}/old")], refresh_interval_s=3600
+    )
+    await save_devices(config, [Device(f"{service.url}/new")])
+    push_sender.publish(network.issue_alert(magnitude=7.0))
+    assert [request.path for request in await service.wait_for_requests(2)] == ["/old", "/new"]
 
 
 async def test_alarm_is_sent_with_the_catalog_and_the_registering_gateway_stopped(

@@ -195,7 +195,8 @@ class PushConfig(Table, frozen=True):
     shard_indexes: tuple[int, ...] | None = None
     is_shared: bool = False
     """The gateways of `[[page.domain]]` divide the subscriptions, so all of them must set it."""
-    refresh_interval_s: Annotated[float, msgspec.Meta(gt=0)] = 60.0
+    refresh_interval_s: Annotated[float, msgspec.Meta(gt=0)] = 5.0
+    """A sender also refreshes at each live alert, so this matters only if the catalog is down by then."""
     service_origins: tuple[ServiceOrigin, ...] = _BROWSER_PUSH_SERVICES
     priority_codes: tuple[Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9-]{12,64}\Z")], ...] = ()
     """A resident who subscribes with one of them gets each message before those who did not."""

@@ -31,6 +31,7 @@ from quakemesh.protocol.delivery_receipts import compute_receipt_weight
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.seismology.alarm_area import compute_area_intensity, merge_areas
 from quakemesh.uptime import get_uptime_s
+from quakemesh.waiting import wait_for_event
 from quakemesh.warning.policy import Action, AppliedState, Position, plan_actions
 from quakemesh.warning.state import WarningState
 from quakemesh.warning.tables import WARNING_COUNT_MAX
@@ -38,6 +39,8 @@ from quakemesh.warning.tables import WARNING_COUNT_MAX
 _logger = logging.getLogger(__name__)
 
 _LOAD_RETRY_DELAY_S = 2.0
+_REFRESH_INTERVAL_S_MIN = 1.0
+"""A quake has up to ten versions a second, and every sender asks the same catalog."""
 _BUSY_DELAY_S = 0.5
 _ORIGIN_COUNT_MAX = 32
 
@@ -70,6 +73,7 @@ class PushSender:
         self._services: dict[str, PushService] = {}
         """By origin."""
         self._is_ready = False
+        self._must_refresh, self._has_refreshed = asyncio.Event(), asyncio.Event()
         self._areas: dict[_Position, set[GroupKey]] = {}
         self._notifications: LRUCache[tuple[str, str], dict[_Position, Notification]] = LRUCache(
             3 * WARNING_COUNT_MAX
@@ -80,6 +84,8 @@ class PushSender:
         self._state.apply_update(update)
         if isinstance(update, WarningState):
             self._plan_notifications(update, self._areas)
+            if any(version.is_live(get_uptime_s()) for version in update.versions):
+                self._must_refresh.set()  # Any gateway may have confirmed a subscription since the last time.
         elif isinstance(update, SignedExplanation):
             self._plan_notice(self._areas)
         elif isinstance(update, PartnersUpdate):
@@ -93,20 +99,10 @@ class PushSender:
             self._tasks.create_task(self._report_changes())
             await self._shard.load_file()
             self._tasks.create_task(self._shard.save_changes())
-            logged_count = 0
             # From the file, the recipients have their agreements already.
             self._is_ready = self._shard.is_complete and self._shard.has_all_agreements()
-            while True:
-                await self._shard.synchronize([item.gone_endpoints for item in self._services.values()])
-                self._adjust_services()
-                if logged_count != (logged_count := self._shard.recipient_count):
-                    _logger.info("push shard %d has %d subscriptions", self._shard_index, logged_count)
-                await self._shard.renew_agreements(self._wait_until_idle)
-                self._is_ready = self._shard.is_complete
-                await asyncio.sleep(
-                    self._config.refresh_interval_s if self._is_ready else _LOAD_RETRY_DELAY_S
-                )
-                self._log_outcomes()
+            self._tasks.create_task(self._renew_agreements())
+            await self._refresh_subscriptions()
 
     def build_status(self) -> OutputStatus:
         status, shard = build_loading_status(self._shard_index), self._shard
@@ -120,6 +116,31 @@ class PushSender:
         elif shard.file_error is not None:
             problem = "it cannot write its copy of the subscriptions"
         return OutputStatus(status.name, problem, self._is_ready)
+
+    async def _refresh_subscriptions(self) -> None:
+        logged_count = 0
+        while True:
+            self._must_refresh.clear()
+            await self._shard.synchronize([item.gone_endpoints for item in self._services.values()])
+            self._adjust_services()
+            if logged_count != (logged_count := self._shard.recipient_count):
+                _logger.info("push shard %d has %d subscriptions", self._shard_index, logged_count)
+            self._has_refreshed.set()
+            interval_s = self._config.refresh_interval_s if self._shard.is_complete else _LOAD_RETRY_DELAY_S
+            if self._state.has_live_alert():
+                await asyncio.sleep(min(interval_s, _REFRESH_INTERVAL_S_MIN))
+            else:
+                await wait_for_event(self._must_refresh, interval_s)
+
+    async def _renew_agreements(self) -> None:
+        """This takes a minute after a quake, and must not hold up the new subscriptions."""
+        while await self._has_refreshed.wait():
+            await self._wait_until_idle()
+            self._has_refreshed.clear()
+            self._log_outcomes()
+            is_complete = self._shard.is_complete
+            await self._shard.renew_agreements(self._wait_until_idle)
+            self._is_ready = is_complete
 
     async def _report_changes(self) -> None:
         reported_status = None

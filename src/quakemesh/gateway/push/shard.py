@@ -132,16 +132,17 @@ class Shard:
             progress.retain_indexes(loaded)
 
     async def synchronize(self, gone_endpoints: Iterable[set[str]]) -> None:
-        """Delete `gone_endpoints` from the catalog, and apply its changes. Sets `catalog_error`."""
+        """Apply the catalog's changes, and delete `gone_endpoints` from it. Sets `catalog_error`."""
         try:
+            if not await self._store.apply_changes(self._merge_changes):
+                await self._download_shard()
             for endpoints in gone_endpoints:
                 while endpoints:
                     await self._store.delete_subscription(endpoints.pop())
-            if not await self._store.apply_changes(self._merge_changes):
-                await self._download_shard()
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+            if self.catalog_error is None:
+                _logger.warning("cannot refresh the push subscriptions: %s", describe_error(error))
             self.catalog_error = describe_error(error)
-            _logger.warning("cannot refresh the push subscriptions: %s", self.catalog_error)
             return
         self.catalog_error, self.is_complete = None, True
 
