@@ -67,10 +67,19 @@ def test_first_pass_fills_a_common_link_without_loss(monkeypatch, rate, round_tr
 
 @pytest.mark.parametrize("round_trip_s", [0.002, 0.02, 0.04])
 @pytest.mark.parametrize("delays_s", [(0.012, 0.012), (0.04, 0.04), (0.2, 0.2), (0.01, 0.2)])
-def test_delay_that_begins_with_the_quake_slows_a_pass_only_to_the_floor(monkeypatch, round_trip_s, delays_s):
+def test_delay_that_begins_with_the_quake_is_not_taken_for_a_queue(monkeypatch, round_trip_s, delays_s):
     link = Link(monkeypatch, 10 * WORKER_RATE, round_trip_s)
     link.draw_extra_delay_s = lambda: link.random.uniform(*delays_s)
-    assert link.run_pass(worker_count=1) < 3.1
+    assert link.run_pass(worker_count=1) < 0.9 + 2.5 * delays_s[0]
+
+
+@pytest.mark.parametrize("round_trip_s", [0.002, 0.02])
+@pytest.mark.parametrize("delay_s", [0.012, 0.02, 0.04])
+def test_common_link_loses_nothing_after_such_a_delay(monkeypatch, round_trip_s, delay_s):
+    link = Link(monkeypatch, 45_000, round_trip_s)
+    link.draw_extra_delay_s = lambda: delay_s
+    assert link.run_pass() < 1.2
+    assert link.drop_count < 0.01 * 4 * WRITE_COUNT
 
 
 @pytest.mark.parametrize("round_trip_s", [0.001, 0.02, 0.04])

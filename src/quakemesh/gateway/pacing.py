@@ -15,6 +15,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from quakemesh.gateway.batch import BATCH_SIZE
+from quakemesh.gateway.round_trip import RoundTripEstimator
 
 PACED_STREAM_COUNT_MIN = 1000
 """Fewer writes fit into the queue of any link, as do those of a gateway that only feeds others."""
@@ -22,8 +23,6 @@ SAMPLE_SIZE = 8
 """Only this many streams of a batch are polled, unless it is the oldest in flight."""
 POLL_INTERVAL_S = 0.002
 
-_QUEUE_DELAY_S, _ROUND_TRIP_FACTOR = 0.007, 1.25
-"""The window aims at this multiple of an idle path's round-trip time, plus this delay."""
 _STREAM_COUNT_MIN = 10_000
 """Fewer streams are paced as this many. The initial rate is one write a second for each."""
 _STALL_DOUBLING_S = 0.05
@@ -33,13 +32,13 @@ _STALL_TIMEOUT_S = 0.25
 _PASS_DURATION_S_MAX = 6.0
 """The floor of the rate, as the time of one write to every stream. The first streams take half of it.
 
-Other traffic lengthens round trips as a queue does. A higher floor floods a slow path, which misses alarms.
+A higher floor floods a slow path, which misses alarms.
 """
+_SLOW_PASS_DURATION_S = 2.0
+"""Below this rate, a delay is tested with a pause. If it is no queue, the window grows again from here."""
 _FLOOR_CREDIT_S = 0.05
 """The rate may stay below its floor for this long, and makes up for no longer a delay."""
-_INITIAL_ROUND_TRIP_S = 0.05
 _ROUND_TRIP_INTERVAL_S = 1.0
-_ROUND_TRIP_COUNT = 64
 _CREDIT_S = 0.015
 """Under `writes_per_s_max`, a worker makes up for this long a wait for its core."""
 _NO_BYTES = bytes(4)
@@ -65,10 +64,11 @@ class Pacer:
         self.wait_s = 0.0
         self._writes_per_s_max = writes_per_s_max
         self._rate_limit_end_time = -math.inf
+        self._stream_count = _STREAM_COUNT_MIN
         self._floor_rate = math.inf
+        self._held_rate, self._hold_end_time = 0.0, -math.inf
         self._floor_due_time = self._write_time = -math.inf
-        self._round_trip_s = _INITIAL_ROUND_TRIP_S
-        self._round_trips_s: deque[float] = deque(maxlen=_ROUND_TRIP_COUNT)
+        self._estimator = RoundTripEstimator()
         self._next_writes: asyncio.Future[_Writes] | None = None
         self._in_flight: deque[_Writes] = deque()
         self._in_flight_count = 0
@@ -76,10 +76,6 @@ class Pacer:
         """When writes were found to have left the bottleneck, and their count."""
         self._poll_time = -math.inf
         self._stall_start_time: float | None = None
-
-    @property
-    def _target_s(self) -> float:
-        return _ROUND_TRIP_FACTOR * self._round_trip_s + _QUEUE_DELAY_S
 
     def add_writes(self, descriptors: Sequence[int], now: float) -> None:
         start_time = max(self._rate_limit_end_time, now - _CREDIT_S)
@@ -94,9 +90,7 @@ class Pacer:
             self._next_writes.set_result(self._in_flight[-1])
 
     def add_round_trip(self, round_trip_s: float) -> None:
-        """A low quantile leaves out the writes that met a queue, or a busy core."""
-        self._round_trips_s.append(round_trip_s)
-        self._round_trip_s = sorted(self._round_trips_s)[len(self._round_trips_s) // 8]
+        self._estimator.add_idle_sample(round_trip_s)
 
     async def run(self) -> None:
         """Time the first acknowledgement of a batch each second. Most are heartbeats on an idle path.
@@ -104,6 +98,7 @@ class Pacer:
         TCP's smoothed estimate includes the handshake's delays, and its minimum no delayed acknowledgement.
         """
         while True:
+            self._estimator.wall_offset_s = time.time() - time.monotonic()
             self._next_writes = asyncio.get_running_loop().create_future()
             start_time, descriptors = await self._next_writes
             end_time = start_time + _STALL_TIMEOUT_S
@@ -120,24 +115,46 @@ class Pacer:
             self._in_flight.clear()
             self._in_flight_count, self._stall_start_time = 0, None
             return 0.0
-        stream_count = max(_STREAM_COUNT_MIN, stream_count)
-        self._floor_rate = stream_count / _PASS_DURATION_S_MAX
-        is_stalled = self._stall_start_time is not None
-        if is_stalled or self._is_window_full(stream_count, now):
+        self._stream_count, estimator = max(_STREAM_COUNT_MIN, stream_count), self._estimator
+        if is_pausing := estimator.is_in_pause_slot(now):
+            rate = (
+                self._held_rate
+                if now < self._hold_end_time
+                else self._compute_window(now) / estimator.target_s
+            )
+            if is_pausing := estimator.join_pause(rate < self._stream_count / _SLOW_PASS_DURATION_S, now):
+                self._hold_rate(rate, now)
+        is_blocked = self._is_blocked(now)
+        if is_blocked or estimator.is_measuring or self._stall_start_time is not None:
             self._poll_acknowledgements(now)
-            if self._is_window_full(stream_count, now) and now < self._floor_due_time:
-                self.wait_s += POLL_INTERVAL_S
-                return POLL_INTERVAL_S
+            is_blocked = self._is_blocked(now)
+        held_rate = self._held_rate if now < self._hold_end_time else 0.0
+        self._floor_rate = max(self._stream_count / _PASS_DURATION_S_MAX, held_rate)
+        if is_pausing or (is_blocked and now < self._floor_due_time):
+            self.wait_s += POLL_INTERVAL_S
+            return POLL_INTERVAL_S
         return 0.0
 
-    def _is_window_full(self, stream_count: int, now: float) -> bool:
+    def _hold_rate(self, rate: float, now: float) -> None:
+        """Replace the window until it has been measured again. After a pause, it would permit a burst."""
+        # Each worker keeps its phase, so that the first writes after a pause do not queue behind each other.
+        self._held_rate, self._floor_due_time = rate, now + (self._write_time - now) % (BATCH_SIZE / rate)
+        self._hold_end_time = now + self._estimator.round_trip_s + self._estimator.target_s
+
+    def _compute_window(self, now: float) -> float:
         """Allow as many writes in flight as the path has delivered within the target round-trip time."""
-        while self._deliveries and self._deliveries[0][0] < now - self._target_s:
+        start_time = now - self._estimator.target_s
+        while self._deliveries and self._deliveries[0][0] < start_time:
             self._deliveries.popleft()
-        initial_window = stream_count * self._round_trip_s
-        window = max(BATCH_SIZE, sum(count for _, count in self._deliveries) or initial_window)
+        initial_window = self._stream_count * self._estimator.round_trip_s
+        return max(BATCH_SIZE, sum(count for _, count in self._deliveries) or initial_window)
+
+    def _is_blocked(self, now: float) -> bool:
+        """Return whether only the floor of the rate permits a write."""
+        if now < self._hold_end_time:
+            return True
         stall_factor: float = 2 ** (self._compute_stall_s(now) / _STALL_DOUBLING_S)
-        return self._in_flight_count + BATCH_SIZE / 2 > stall_factor * window
+        return self._in_flight_count + BATCH_SIZE / 2 > stall_factor * self._compute_window(now)
 
     def _compute_stall_s(self, now: float) -> float:
         return 0.0 if self._stall_start_time is None else max(0.0, now - self._stall_start_time)
@@ -152,9 +169,12 @@ class Pacer:
                 round_trip_s = 0.0 if has_timed_out else previous_poll_time - write_time
                 count = sum(len(self._in_flight.popleft().descriptors) for _ in range(index + 1))
                 self._in_flight_count -= count
+                if self._estimator.add_delivery(write_time, round_trip_s, now):
+                    self._hold_rate(self._stream_count / _SLOW_PASS_DURATION_S, now)
+                target_s = self._estimator.target_s
                 # A burst passes the bottleneck within the target, even after a long wait behind others.
-                self._deliveries.append((now, count * self._target_s / max(self._target_s, round_trip_s)))
+                self._deliveries.append((now, count * target_s / max(target_s, round_trip_s)))
                 self._stall_start_time = None
                 return
-        if self._stall_start_time is None:
-            self._stall_start_time = now + self._round_trip_s
+        if self._stall_start_time is None and self._in_flight:
+            self._stall_start_time = now + self._estimator.round_trip_s
