@@ -272,7 +272,7 @@ async def test_simulated_page_puts_its_reconnection_off_until_both_streams_are_l
     start_gateway, monkeypatch, exit_stack
 ):
     monkeypatch.setattr(page_streams, "_TIMER_INTERVAL_S", 0.01)
-    for name in ("_STANDBY_DELAY_S_MIN", "_STANDBY_DELAY_S_MAX"):
+    for name in ("_POSTPONED_DELAY_S_MIN", "_POSTPONED_DELAY_S_MAX"):
         monkeypatch.setattr(page_streams, name, 3600.0)
     gateways = [items[0] for items in (await start_domains(start_gateway, a=1, b=1, c=1, d=1)).values()]
     ranking = [Gateway(("127.0.0.1", item.config.port), item.url, item.url) for item in gateways]
@@ -301,7 +301,7 @@ async def test_simulated_pages_leave_drained_and_stopped_gateways(
         return {item.address[1] for stream in streams._streams for item in stream.page.choice.current}
 
     monkeypatch.setattr(drain, "GRACE_S", 3600.0)
-    for name in ("_TIMER_INTERVAL_S", "_STANDBY_DELAY_S_MIN", "_STANDBY_DELAY_S_MAX"):
+    for name in ("_TIMER_INTERVAL_S", "_POSTPONED_DELAY_S_MIN", "_POSTPONED_DELAY_S_MAX"):
         monkeypatch.setattr(page_streams, name, 0.01)
     domains = await start_domains(start_gateway, east=1, west=1, north=1, south=1)
     east, west, north, south = (items[0] for items in domains.values())

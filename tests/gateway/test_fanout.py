@@ -68,7 +68,7 @@ def harness():
 def test_order_is_chained_gateways_then_distance_then_unknown_areas(harness):
     for name, north_degrees in [("unknown", None), ("far", 0.4), ("near", 0.0), ("middle", -0.2)]:
         harness.add_subscriber(name, north_degrees)
-    harness.add_subscriber("gateway", stream_format="signed", is_relay=True)
+    harness.add_subscriber("gateway", stream_format="signed", is_chained=True)
     harness.queue_alert()
     assert [name for name, _ in harness.drain_queues()] == ["gateway", "near", "middle", "far", "unknown"]
 

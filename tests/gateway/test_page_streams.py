@@ -31,10 +31,10 @@ window.EventSource = class extends EventSource {
   close() { super.close(); openCountMin = Math.min(openCountMin, listOpenUrls().length); }
 };
 """
-SHORTEN_STANDBY = """
-const { setTimeout: setStandbyTimeout } = window;
+SHORTEN_POSTPONEMENTS = """
+const { setTimeout: setLongTimeout } = window;
 window.setTimeout = (callback, ms) =>
-  setStandbyTimeout(callback, /this.connect/.test(callback) ? Math.min(ms, 500) : ms);
+  setLongTimeout(callback, /this.connect/.test(callback) ? Math.min(ms, 500) : ms);
 """
 SHORTEN_REVIEWS = """
 const { setTimeout: setRealTimeout } = window;
@@ -100,7 +100,7 @@ def find_domain(domains, gateway):
 def open_domains(page, start_gateway):
     async def open_page(**gateway_counts):
         domains = await start_domains(start_gateway, **gateway_counts)
-        await page.add_init_script(RECORD_SOURCES + SHORTEN_STANDBY)
+        await page.add_init_script(RECORD_SOURCES + SHORTEN_POSTPONEMENTS)
         await set_up_page(page, next(iter(domains.values()))[0].url)
         return domains, await wait_for_streams(page, domains)
 

@@ -25,7 +25,7 @@ class Audience(NamedTuple):
     area: Area | None = None
     stream_format: StreamFormat = "json"
     is_backup: bool = False
-    is_relay: bool = False
+    is_chained: bool = False
     alarm_intensity: float | None = None
     """With one, only the versions that can change an alarm at that threshold are written at once."""
     first_url: str | None = None

@@ -7,6 +7,7 @@ queued: it is appended to the batch's next heartbeat, which costs no further wri
 """
 
 import asyncio
+import itertools
 import math
 import time
 from collections.abc import Callable, Iterator
@@ -94,12 +95,13 @@ class Fanout:
         self._batches: dict[Audience, list[Batch]] = {}
         self._stream_count = 0
         self._events: dict[str, _Event] = {}
-        self._queues: dict[_Event, list[tuple[Priority, Batch]]] = {}
-        """None is empty, and each has its most urgent write last."""
+        self._queues: dict[_Event, list[tuple[Priority, Batch | None]]] = {}
+        """No list is empty, and each has its most urgent write last. None stands for the unranked backups."""
         self._background_queue: dict[tuple[Batch, EncodeFrame], None] = {}
         self._heartbeats = HeartbeatSchedule()
         self.down_urls: frozenset[str] = frozenset()
         self._has_work = asyncio.Event()
+        self._has_first_alarm = False
         self._has_no_alarm = asyncio.Event()
         self._has_no_alarm.set()
 
@@ -156,7 +158,9 @@ class Fanout:
 
     def queue_alert(self, frames: AlertFrames) -> None:
         event, now = self._events.get(frames.alert.event_id), get_uptime_s()
-        outdated = {batch: event.get_sent_version(batch) if event else None for batch in self._list_batches()}
+        outdated: dict[Batch, AlertFrames | None] = dict.fromkeys(self._list_batches())
+        if event is not None:
+            outdated = {**dict.fromkeys(outdated, event.newest), **event.outdated}
         event = self._events.setdefault(frames.alert.event_id, _Event(frames))
         event.newest, event.outdated = frames, outdated
         if not frames.may_repeat_alarm:
@@ -197,6 +201,8 @@ class Fanout:
                 if delay_s := self._pacer.compute_delay_s(self._stream_count, time.monotonic()):
                     break
                 write_count += self.write_next_batch()
+                if not self._has_first_alarm:
+                    break  # The next version must not wait for writes that alarm nobody.
             await asyncio.sleep(delay_s)
             if not self.has_work:
                 self._has_work.clear()
@@ -206,12 +212,8 @@ class Fanout:
     def write_next_batch(self) -> int:
         """Write the most urgent batch, and return its size."""
         now = get_uptime_s()
-        if self._queues:
-            event, queue = min(self._queues.items(), key=lambda item: item[1][-1][0])
-            _, batch = queue.pop()
-            if not queue:
-                del self._queues[event]
-            self._update_alarm_flag()
+        if (write := self._take_queued_write(now)) is not None:
+            event, batch = write
             frame = event.take_frames(batch, now)
             if batch.audience.alarm_intensity and self._needs_refresh(batch.audience):
                 # The frame shows that the gateway is alive, and one later write has all further versions.
@@ -230,16 +232,33 @@ class Fanout:
         batch.write_frame(frame)
         return len(descriptors)
 
-    def _list_batches(self) -> Iterator[Batch]:
-        return (batch for batches in self._batches.values() for batch in batches)
+    def _take_queued_write(self, now: float) -> tuple[_Event, Batch] | None:
+        while self._queues:
+            event, queue = min(self._queues.items(), key=lambda item: item[1][-1][0])
+            if (batch := queue.pop()[1]) is None:
+                self._plan_writes(event, now, has_backups=True)
+                continue
+            if not queue:
+                del self._queues[event]
+            self._update_alarm_flag()
+            return event, batch
+        return None
 
-    def _plan_writes(self, event: _Event, now: float) -> None:
+    def _list_batches(self) -> Iterator[Batch]:
+        return itertools.chain.from_iterable(self._batches.values())
+
+    def _plan_writes(self, event: _Event, now: float, has_backups: bool = False) -> None:
+        """Backups form four fifths of the batches, so they are ranked after the first streams' alarms."""
         areas = (audience.area for audience in self._batches)
         ranking = Ranking(event.newest, event.baseline, areas, self._alarm_intensity, now)
-        queue = []
+        queue: list[tuple[Priority, Batch | None]] = []
+        if not has_backups:
+            queue.append((Priority(Urgency.ALARM, event.newest.alert.drill, 0.0, True, -math.inf), None))
         for batch, previous in event.outdated.items():
             audience = batch.audience
             is_backup = audience.is_backup and audience.first_url not in self.down_urls
+            if is_backup and not (has_backups or audience.is_chained):
+                continue
             if (priority := ranking.rank_write(audience, previous, is_backup)).urgency < Urgency.DEFERRED:
                 queue.append((priority, batch))
             elif self._needs_refresh(audience):
@@ -258,7 +277,9 @@ class Fanout:
         return scale * delays_s[0], scale * delays_s[1]
 
     def _update_alarm_flag(self) -> None:
-        has_alarm = any(queue[-1][0].urgency <= Urgency.ALARM for queue in self._queues.values())
+        priority = min((queue[-1][0] for queue in self._queues.values()), default=None)
+        has_alarm = priority is not None and priority.urgency <= Urgency.ALARM
+        self._has_first_alarm = priority is not None and has_alarm and not priority.is_backup
         (self._has_no_alarm.clear if has_alarm else self._has_no_alarm.set)()
 
     def _needs_refresh(self, audience: Audience) -> bool:

@@ -55,12 +55,14 @@ def parse_stream_query(query: str, partner_urls: Container[str]) -> StreamReques
     if stream_format not in get_args(StreamFormat):
         raise ValueError(f"format: expected one of {', '.join(get_args(StreamFormat))}")
     area = _parse_area(parameters["area"]) if "area" in parameters else None
-    is_backup, is_relay = (_parse_flag(name, parameters.get(name, "false")) for name in ("backup", "relay"))
+    is_backup, is_chained = (
+        _parse_flag(name, parameters.get(name, "false")) for name in ("backup", "chained")
+    )
     since = parameters.get("since")
     if since is not None and not since.isdecimal():
         raise ValueError("since: expected a Unix time in whole seconds")
     threshold = _parse_intensity(parameters["alarm_intensity"]) if "alarm_intensity" in parameters else None
-    audience = Audience(area, cast(StreamFormat, stream_format), is_backup, is_relay, threshold)
+    audience = Audience(area, cast(StreamFormat, stream_format), is_backup, is_chained, threshold)
     if is_backup and (url := parameters.get("first_url", "")) in partner_urls:
         audience = audience._replace(first_url=url)
     replay = Replay(float(since or math.inf), frozenset(parameters.get("known", "").split(".")))

@@ -74,12 +74,14 @@ class PartnerWatch:
 
     async def _read_stream(self, session: aiohttp.ClientSession, url: str) -> None:
         """No certificate is verified, since an impostor can change only the order of the writes."""
-        query = {"format": "packed", "relay": "true"}
+        query = {"format": "packed", "chained": "true"}
         async with session.get(url + api.ALERTS_PATH, params=query, ssl=False) as response:
             async for event_type, data in read_events(response.content):
                 if event_type in ("alert", "expired"):
                     echo = msgspec.json.decode(data, type=_Echo)
                     self._echoes[url][echo.event_id] = echo.version
+                    if url not in (self._down_urls or ()):
+                        continue
                 elif event_type == "status":
                     # While neither gateway can warn, the backups here are no better than the first streams.
                     is_ready = msgspec.json.decode(data, type=api.Heartbeat).can_warn or not self._can_warn()

@@ -23,7 +23,7 @@ _TILE_RADIUS_KM = 1.01 * math.sqrt(2) * AREA_SIZE_DEGREES / 8 * KM_PER_DEGREE
 
 
 class Urgency(IntEnum):
-    RELAY = auto()
+    CHAINED = auto()
     ALARM = auto()
     """The version can sound an alarm that has not sounded yet."""
     NOTICE = auto()
@@ -95,8 +95,8 @@ class Ranking:
     def rank_write(self, audience: Audience, previous: AlertFrames | None, is_backup: bool) -> Priority:
         """`previous` is the last version of the event that `audience` was sent."""
         alert = self._frames.alert
-        if audience.is_relay:
-            urgency = Urgency.RELAY
+        if audience.is_chained:
+            urgency = Urgency.CHAINED
         elif self._is_live and self._adds_alarms(audience, previous):
             urgency = Urgency.ALARM
         elif audience.alarm_intensity is not None and not self._frames.changes_relations(previous):

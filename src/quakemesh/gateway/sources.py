@@ -149,7 +149,7 @@ class UpstreamSource(Source):
 
         trust = TrustStore(self._config.network_key, publish)
         subscription: Subscription = Subscription(
-            self._config.urls, trust, publish_status, on_update=publish, is_relay=True
+            self._config.urls, trust, publish_status, on_update=publish, is_chained=True
         )
         async with subscription:
             while True:

@@ -67,7 +67,7 @@ _QueueItem = tuple[AlertVersion, float] | SignedExplanation | Exception
 class Subscription:
     """An async context manager that keeps the streams open and verifies what they carry.
 
-    `on_update` gets what is not an alert: explanations and silent tests. With `is_relay`, the gateways
+    `on_update` gets what is not an alert: explanations and silent tests. With `is_chained`, the gateways
     write to it first, and replay all their events.
     """
 
@@ -79,13 +79,13 @@ class Subscription:
         position: tuple[float, float] | None = None,
         ssl_context: ssl.SSLContext | None = None,
         on_update: PublishUpdate = lambda _update: None,
-        is_relay: bool = False,
+        is_chained: bool = False,
     ) -> None:
         if not urls:
             raise InputError("expected at least one gateway URL")
         self._base_urls = {url: _parse_base_url(url) for url in urls}
-        self._is_relay = is_relay
-        self._query = {"format": "signed"} | ({"relay": "true", "since": "0"} if is_relay else {})
+        self._is_chained = is_chained
+        self._query = {"format": "signed"} | ({"chained": "true", "since": "0"} if is_chained else {})
         if position is not None:
             self._query["area"] = "{:.2f},{:.2f}".format(*api.Area.from_position(*position).center)
         self.clock = NetworkClock()
@@ -304,7 +304,7 @@ class Subscription:
         deadline = self.clock.compute_deadline(certificate.alert)
         version = AlertVersion(certificate, deadline, is_released=certificate.alert.is_shadow)
         if is_expired and version.is_live(get_uptime_s()):
-            if not self._is_relay:
+            if not self._is_chained:
                 return  # A version is yielded once, and another gateway can still prove this one live.
             version = msgspec.structs.replace(version, deadline=-math.inf)
         await self._queue.put((version, time.time()))

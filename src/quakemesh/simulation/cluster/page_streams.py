@@ -35,7 +35,7 @@ _TIMER_BATCH_SIZE = 500
 _CONNECT_TIMEOUT_S = 15.0
 _SILENCE_TIMEOUT_S, _BACKUP_EXTRA_INTERVAL_S = 25.0, 20.0
 _RETRY_DELAY_S_MIN, _RETRY_DELAY_S_MAX = 0.5, 8.0
-_STANDBY_DELAY_S_MIN, _STANDBY_DELAY_S_MAX = 5.0, 30.0
+_POSTPONED_DELAY_S_MIN, _POSTPONED_DELAY_S_MAX = 5.0, 30.0
 _SPARE_RETRY_FACTOR, _SPARE_RETRY_DELAY_S_MAX = 4, 120.0
 _PROBE_DELAY_S_MIN, _PROBE_DELAY_S_MAX = 4.0, 60.0
 _REPLACEMENT_TIMEOUT_S = 8.0
@@ -261,7 +261,7 @@ class PageStreams:
         choice = stream.page.choice
         stream.is_postponed = stream.is_sibling_delivering and choice.current[0].domain is not None
         if stream.is_postponed:
-            delays_s = _STANDBY_DELAY_S_MIN, _STANDBY_DELAY_S_MAX
+            delays_s = _POSTPONED_DELAY_S_MIN, _POSTPONED_DELAY_S_MAX
             if attempt_count := choice.failure_counts[stream.index]:
                 factor = _SPARE_RETRY_FACTOR**attempt_count
                 delay_s = _RETRY_DELAY_S_MIN * min(factor, _SPARE_RETRY_DELAY_S_MAX / _RETRY_DELAY_S_MIN)

@@ -12,7 +12,7 @@ const CORRECTION_DISPLAY_S = 24 * 3600;
 
 export function selectStatus(streams, position, hasSound) {
   const heartbeats = streams.filter((stream) => stream.heartbeat && !stream.isOverdue()).map(({ heartbeat }) => heartbeat);
-  const isDown = (stream) => stream.hasFailed || (stream.isOverdue() && !(streams[0].hasFailed && stream.isStandingBy()));
+  const isDown = (stream) => stream.hasFailed || (stream.isOverdue() && !(streams[0].hasFailed && stream.isWithinHeartbeatInterval()));
   if (heartbeats.length === 0) return streams.every(isDown) ? "disconnected" : "connecting";
   if (heartbeats.every(({ shadow_mode }) => shadow_mode)) return "shadow_mode";
   const coverages = heartbeats.filter(({ can_warn, shadow_mode }) => can_warn && !shadow_mode).map(({ coverage }) => coverage);

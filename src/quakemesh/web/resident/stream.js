@@ -14,8 +14,8 @@ const BACKUP_EXTRA_INTERVAL_S = 20;
 const RETRY_DELAY_MS_MIN = 500;
 const RETRY_DELAY_MS_MAX = 8000;
 // All pages of a dead gateway lose it at once, maybe to the quake itself. Their handshakes would delay its alarm.
-const STANDBY_DELAY_MS_MIN = 5000;
-const STANDBY_DELAY_MS_MAX = 30_000;
+const POSTPONED_DELAY_MS_MIN = 5000;
+const POSTPONED_DELAY_MS_MAX = 30_000;
 // Each refusal costs a full gateway a handshake, so a page that has a stream must leave the time to those that have none.
 const SPARE_RETRY_FACTOR = 4;
 const SPARE_RETRY_DELAY_MS_MAX = 120_000;
@@ -68,7 +68,7 @@ export class GatewayStream {
   }
 
   get #isSiblingDelivering() {
-    return Boolean(this.sibling?.isStandingBy() && this.sibling.heartbeat.can_warn);
+    return Boolean(this.sibling?.isWithinHeartbeatInterval() && this.sibling.heartbeat.can_warn);
   }
 
   get #extraIntervalS() {
@@ -76,7 +76,7 @@ export class GatewayStream {
   }
 
   /** Whether the next heartbeat is not due yet. A backup's last one may still be too old to count. */
-  isStandingBy() {
+  isWithinHeartbeatInterval() {
     return this.heartbeat !== null && getLocalTime() - this.#eventTime <= STATUS_TIMEOUT_S + this.#extraIntervalS;
   }
 
@@ -111,16 +111,16 @@ export class GatewayStream {
     this.hasFailed = true;
     this.#choice.recordFailure(this.#gateway);
     this.#choice.current[this.#index] = this.#choice.findAlternative(this.#index) ?? this.#gateway;
-    const [minMs, maxMs] = this.#isPostponed ? this.#computeStandbyDelaysMs() : [this.#retryDelayMs / 10, this.#retryDelayMs];
+    const [minMs, maxMs] = this.#isPostponed ? this.#computePostponedDelaysMs() : [this.#retryDelayMs / 10, this.#retryDelayMs];
     this.#setTimer(() => this.connect(), minMs + (maxMs - minMs) * Math.random());
     this.#retryDelayMs = this.#isPostponed ? RETRY_DELAY_MS_MIN : Math.min(2 * this.#retryDelayMs, RETRY_DELAY_MS_MAX);
     this.#handlers.onStatus();
   }
 
-  #computeStandbyDelaysMs() {
+  #computePostponedDelaysMs() {
     const attemptCount = this.#choice.failureCounts[this.#index] - 1;
     const maxMs = Math.min(RETRY_DELAY_MS_MIN * SPARE_RETRY_FACTOR ** attemptCount, SPARE_RETRY_DELAY_MS_MAX);
-    return attemptCount === 0 ? [STANDBY_DELAY_MS_MIN, STANDBY_DELAY_MS_MAX] : [maxMs / 10, maxMs];
+    return attemptCount === 0 ? [POSTPONED_DELAY_MS_MIN, POSTPONED_DELAY_MS_MAX] : [maxMs / 10, maxMs];
   }
 
   #openSource(gateway, role) {
