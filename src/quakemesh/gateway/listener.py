@@ -190,7 +190,7 @@ class Connection(asyncio.Protocol):
     def resume_writing(self) -> None:
         if self._subscriber is not None:
             if frames := self._listener.fanout.add_subscriber(self._subscriber) + self._take_explanations():
-                self._write(self._subscriber.encrypt(frames))
+                self._subscriber.write_frames(frames)
         elif self._http_protocol is not None:
             self._http_protocol.resume_writing()
 
@@ -241,11 +241,11 @@ class Connection(asyncio.Protocol):
         # The event loop closes the socket only after `connection_lost`, so the descriptor cannot be reused.
         self._subscriber = Subscriber(audience, stream_socket.fileno(), self._write)
         if isinstance(self.transport, TlsTransport):
-            self._subscriber.encrypt = self.transport.encrypt_data
+            self._subscriber.tls = self.transport
             self.transport = self.transport.tcp_transport
         alert_frames = listener.fanout.add_subscriber(self._subscriber, replay)
         frames = listener.encode_heartbeat() + alert_frames + self._take_explanations()
-        self._write(self._subscriber.encrypt(_STREAM_HEAD + frames))
+        self._subscriber.write_frames(_STREAM_HEAD + frames)
 
     def _take_explanations(self) -> bytes:
         """Return all of them if any has changed since the last call. A full socket may have missed it."""

@@ -7,12 +7,15 @@ connections that are still in the handshake and to notice a stalled reader befor
 import asyncio
 import contextlib
 import ssl
+from collections.abc import Iterable
 from typing import Any
 
 from quakemesh.errors import InputError
 from quakemesh.gateway.config import TlsConfig
 
 _RECORD_BYTES_MAX = 16 * 1024
+
+_Data = bytes | bytearray | memoryview
 
 
 def load_tls_context(config: TlsConfig) -> ssl.SSLContext:
@@ -35,52 +38,56 @@ class TlsBuffers:
     def __init__(self) -> None:
         self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
 
+    def encrypt_data(self, sessions: Iterable[ssl.SSLObject], plaintext: _Data) -> list[bytes]:
+        """Return the records of each session."""
+        write, read = ssl.SSLObject.write, self.outgoing.read
+        try:
+            return [read() for session in sessions if write(session, plaintext) >= 0]
+        finally:
+            read()  # The alert of a session that has failed
+
 
 class TlsTransport(asyncio.Transport):
     """Encrypts into `tcp_transport` with no buffer of its own, so flow control passes straight through."""
 
-    __slots__ = ("_incoming", "_outgoing", "_session", "tcp_transport")
+    __slots__ = ("buffers", "session", "tcp_transport")
 
     def __init__(
         self, tcp_transport: asyncio.Transport, context: ssl.SSLContext, buffers: TlsBuffers
     ) -> None:
         self.tcp_transport = tcp_transport
-        self._incoming, self._outgoing = buffers.incoming, buffers.outgoing
-        self._session = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self.buffers = buffers
+        self.session = context.wrap_bio(buffers.incoming, buffers.outgoing, server_side=True)
 
     def decrypt_data(self, ciphertext: bytes) -> bytes:
         """Continue the handshake and return any plaintext. Aborts on an error or the peer's close_notify."""
-        self._incoming.write(ciphertext)
+        self.buffers.incoming.write(ciphertext)
         plaintext, is_open = bytearray(), False
         try:
-            while record := self._session.read(_RECORD_BYTES_MAX):
+            while record := self.session.read(_RECORD_BYTES_MAX):
                 plaintext += record
         except ssl.SSLError as error:
             is_open = isinstance(error, ssl.SSLWantReadError)
         finally:
-            self._incoming.read()  # What follows an error or a close_notify
-            response = self._outgoing.read()
+            self.buffers.incoming.read()  # What follows an error or a close_notify
+            response = self.buffers.outgoing.read()
         self.tcp_transport.write(response)
         if is_open:
             return bytes(plaintext)
         self.abort()
         return b""
 
-    def encrypt_data(self, plaintext: bytes | bytearray | memoryview) -> bytes:
-        try:
-            self._session.write(plaintext)
-        finally:
-            ciphertext = self._outgoing.read()
-        return ciphertext
+    def encrypt_data(self, plaintext: _Data) -> bytes:
+        return self.buffers.encrypt_data([self.session], plaintext)[0]
 
-    def write(self, data: bytes | bytearray | memoryview) -> None:
+    def write(self, data: _Data) -> None:
         self.tcp_transport.write(self.encrypt_data(data))
 
     def close(self) -> None:
         if not self.is_closing():
             with contextlib.suppress(ssl.SSLError):
-                self._session.unwrap()
-            self.tcp_transport.write(self._outgoing.read())
+                self.session.unwrap()
+            self.tcp_transport.write(self.buffers.outgoing.read())
             self.tcp_transport.close()
 
     def abort(self) -> None:
