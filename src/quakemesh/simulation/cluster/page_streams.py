@@ -93,6 +93,7 @@ class PageStreams:
         self._connect_limits = [asyncio.Semaphore(_CONCURRENT_CONNECT_COUNT) for _ in range(2)]
         self._reads: Reads = deque()
         self._streams: list[_Stream] = []
+        self._losses: asyncio.Queue[tuple[_Stream, PageConnection]] = asyncio.Queue()
         self._has_network_started = False
         """Real pages do not all open in the seconds before a new network can first warn."""
 
@@ -112,6 +113,7 @@ class PageStreams:
         async with asyncio.TaskGroup() as self._tasks:
             for stream in self._streams:
                 stream.task = self._tasks.create_task(self._connect_stream(stream, has_failed=False))
+            self._tasks.create_task(self._handle_losses())
             starts = range(0, len(self._streams), _TIMER_BATCH_SIZE)
             try:
                 for start in itertools.cycle(starts):
@@ -242,10 +244,18 @@ class PageStreams:
                 stream.connection, stream.role, page.choice.current[stream.index] = connection, role, gateway
                 stream.is_postponed, page.choice.failure_counts[stream.index] = False, 0
                 self.open_count += 1
-                connection.start_reading(response, lambda: self._handle_loss(stream, may_postpone=True))
+                connection.start_reading(response, lambda: self._losses.put_nowait((stream, connection)))
                 self._schedule_maintenance(stream, connection.status)
                 return True
         return False
+
+    async def _handle_losses(self) -> None:
+        """Reads take turns with these, since no real page's alarm waits while others close their sockets."""
+        while True:
+            stream, connection = await self._losses.get()
+            if stream.connection is connection:
+                self._handle_loss(stream, may_postpone=True)
+            await asyncio.sleep(0)
 
     def _handle_loss(self, stream: _Stream, may_postpone: bool) -> None:
         self._close_stream(stream)
