@@ -46,7 +46,9 @@ _SAMPLE_INTERVAL_S = 10.0
 
 
 def _format_percentiles(values):
-    return "p50 {:.2f}, p99 {:.2f}, worst {:.2f} s".format(*np.percentile(values, (50, 99, 100)))
+    return "p50 {:.2f}, p99 {:.2f}, worst {:.2f} s".format(
+        *np.percentile(values, (50, 99, 100), method="higher")
+    )
 
 
 class _Run:
@@ -137,6 +139,9 @@ async def _sample_cpu(catalog, start_time, samples):
     while True:
         await asyncio.sleep(start_time + len(samples) * _SAMPLE_INTERVAL_S - time.time())
         sample = defaultdict(float, main=sum(catalog.cpu_times()[:2]), load=time.process_time())
+        sample["main, waiting for a core"] = (
+            int(Path(f"/proc/{catalog.pid}/schedstat").read_text().split()[1]) / 1e9
+        )
         for child in catalog.children():
             with contextlib.suppress(psutil.NoSuchProcess):
                 sample[child.cmdline()[3].removeprefix("quakemesh.catalog.")] += sum(child.cpu_times()[:2])

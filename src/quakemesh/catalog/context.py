@@ -20,6 +20,7 @@ from quakemesh.protocol.upload_encryption import CatalogKeys
 _RECENT_ACTION_COUNT_MAX = 4096
 _RECENT_ACTION_AGE_S_MAX = 3600.0
 _BARRIER_INTERVAL_S = 0.1
+_WRITER_COUNT_MAX, _WRITER_TIMEOUT_S = 2, 30.0
 _RECORDING_PART_COUNT_MAX = 16_384
 _PARTIAL_RECORDING_AGE_S_MAX = 3 * 3600.0
 
@@ -43,6 +44,7 @@ class Catalog:
             _RECORDING_PART_COUNT_MAX, _PARTIAL_RECORDING_AGE_S_MAX, getsizeof=len
         )
         """By node index and digest. A node sends the parts again until the whole recording is stored."""
+        self._writer_semaphore = asyncio.Semaphore(_WRITER_COUNT_MAX)
         self._barrier_lock = asyncio.Lock()
         self._barrier_time = 0.0
         self.registry = CollectorRegistry()
@@ -63,8 +65,16 @@ class Catalog:
     async def write(
         self, function: Callable[[sa.Connection, *ArgumentsT], ResultT], *arguments: *ArgumentsT
     ) -> ResultT:
-        """Run `Database.write` in a thread."""
-        return await asyncio.to_thread(lambda: self.database.write(function, *arguments))
+        """Run `Database.write` in a thread. Waiting callers leave the threads and connections to queries."""
+        try:
+            async with asyncio.timeout(_WRITER_TIMEOUT_S):
+                await self._writer_semaphore.acquire()
+        except TimeoutError:
+            raise sa.exc.TimeoutError(f"earlier writes took over {_WRITER_TIMEOUT_S:g} s") from None
+        try:
+            return await asyncio.to_thread(lambda: self.database.write(function, *arguments))
+        finally:
+            self._writer_semaphore.release()
 
     async def wait_for_writers(self) -> None:
         """Return once every write that began before this call has ended.

@@ -16,6 +16,8 @@ class RequestBatcher(Generic[_ItemT, _ResultT]):
     ) -> None:
         self._store_batch = store_batch
         self._batch_size_max = batch_size_max
+        self._store_lock = asyncio.Lock()
+        """A batch stays open until the previous one is stored."""
         self._batch: list[_ItemT] = []
         self._flush_task: asyncio.Task[_ResultT] | None = None
 
@@ -31,5 +33,6 @@ class RequestBatcher(Generic[_ItemT, _ResultT]):
 
     async def _flush_batch(self, delay_s: float) -> _ResultT:
         await asyncio.sleep(delay_s)
-        batch, self._batch, self._flush_task = self._batch, [], None
-        return await self._store_batch(batch)
+        async with self._store_lock:
+            batch, self._batch, self._flush_task = self._batch, [], None
+            return await self._store_batch(batch)

@@ -14,13 +14,13 @@ from pathlib import Path
 import msgspec
 
 from quakemesh.catalog.config import CatalogConfig
-from quakemesh.catalog.database import DATABASE_ERRORS, Database, create_engine
+from quakemesh.catalog.database import DATABASE_ERRORS, create_engine
+from quakemesh.catalog.review.priority import lower_priority
 from quakemesh.catalog.review.reviewer import Reviewer
 from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.service import configure_logging
 
 _POLL_INTERVAL_S = 2.0
-_NICENESS = 19
 
 logger = logging.getLogger("quakemesh.catalog.review")
 
@@ -31,17 +31,15 @@ def _exit_with_parent() -> None:
 
 
 def main() -> None:
-    os.nice(_NICENESS)
     configure_logging()
     line = sys.stdin.buffer.readline()
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     config = msgspec.json.decode(line, type=CatalogConfig, dec_hook=lambda _, value: Path(value))
-    roster_file = RosterFile(config)
     with (
-        contextlib.closing(Database(create_engine(config))) as database,
+        contextlib.closing(lower_priority(create_engine(config))) as database,
         contextlib.suppress(KeyboardInterrupt),
     ):
-        reviewer = Reviewer(database)
+        roster_file, reviewer = RosterFile(config), Reviewer(database)
         while True:
             try:
                 while reviewer.review_due_windows(roster_file.reload_roster(), time.time()):
