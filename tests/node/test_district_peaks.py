@@ -62,6 +62,15 @@ def test_node_is_overdue_only_if_its_updates_stop_during_the_shaking(peaks):
     assert (rows[0], rows[1]) == ((1.0, PeakState.OVERDUE), (5.0, PeakState.ENDED))
 
 
+def test_node_whose_shaking_has_decayed_to_a_harmless_level_is_not_overdue(peaks):
+    """The picker drops its tracker when the shaking ends, without a last update."""
+    records = [pack_update(node, 2, 6, *item) for node, item in enumerate([(0.4, 0.15), (0.4, 0.4), (2, 1)])]
+    collect_rows(peaks, 9, *records)
+    rows = collect_rows(peaks, 18, *records)["a"]
+    states = [rows[node][1] for node in range(3)]
+    assert states == [PeakState.ENDED, PeakState.OVERDUE, PeakState.OVERDUE]
+
+
 def test_peak_is_the_highest_of_a_nodes_picks_since_the_origin(peaks):
     records = pack_update(0, 2, 3, 0.5), pack_update(0, 4, 1, 3.0), pack_update(1, -10, 12, 9.0)
     assert collect_rows(peaks, 6, *records) == {"a": {0: (3.0, PeakState.ONGOING)}}

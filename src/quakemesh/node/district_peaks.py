@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from cachetools import FIFOCache
 
+from quakemesh.node.save_schedule import STRONG_ACCELERATION_M_S2
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.observations import split_records, unpack_observation
 from quakemesh.protocol.peak_reports import PEAK_ROW, PeakReport, PeakState
@@ -22,7 +23,8 @@ _ORIGIN_ERROR_S = 2.0
 _UPDATE_DELAY_S_MAX = 2.5
 """An aggregator holds an update for up to 1.2 s."""
 _SHAKING_M_S2_MIN = 0.1
-"""After weaker shaking, the picker can stop its updates without a last one."""
+"""After weaker shaking, or a decay to below `STRONG_ACCELERATION_M_S2`, the picker may stop its updates."""
+_DECAY_RATIO = 0.7
 _SCHEDULED_DURATIONS_S = (UPDATE_DURATIONS_S[-1], *DECAY_UPDATE_DURATIONS_S)
 
 
@@ -36,8 +38,9 @@ class _NodePeak:
 
     def compute_state(self, now: float) -> PeakState:
         latest = self.schedule
+        decayed_m_s2 = min(STRONG_ACCELERATION_M_S2, _DECAY_RATIO * latest.peak_amplitude)
         is_coda = latest.duration_s > UPDATE_DURATIONS_S[-1] and (
-            latest.recent_amplitude < max(_SHAKING_M_S2_MIN, CODA_RATIO * latest.peak_amplitude)
+            latest.recent_amplitude < max(_SHAKING_M_S2_MIN, decayed_m_s2, CODA_RATIO * latest.peak_amplitude)
         )
         due_times = (latest.arrival_time + duration_s for duration_s in _SCHEDULED_DURATIONS_S)
         if is_coda or (due_time := next((time for time in due_times if time > self.end_time), None)) is None:
