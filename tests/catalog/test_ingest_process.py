@@ -25,7 +25,7 @@ def committer(tmp_path, database_url, monkeypatch):
 
 def commit_picks(committer, picks, cursor):
     uploads = {pick.node_index: Upload(cursor, 1, (pick,)) for pick in picks}
-    return committer.commit_group(committer.network.roster, uploads, 0.0)
+    return committer.commit_group(committer.network.roster, uploads, 0.0, {})
 
 
 def read_picks(committer):

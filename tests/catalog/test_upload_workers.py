@@ -10,9 +10,10 @@ import pytest
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
-from quakemesh.catalog import upload_workers
+from quakemesh.catalog import ingest, upload_workers
 from quakemesh.catalog.api import uploads
-from quakemesh.protocol.upload import RECORD_COUNT_MAX, UPLOAD_PATH
+from quakemesh.catalog.database import open_database
+from quakemesh.protocol.upload import RECORD_COUNT_MAX, UPLOAD_PATH, Cursor, Upload
 from support.catalog.network import Network
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -42,6 +43,27 @@ async def test_worker_passes_on_uploads_retries_and_refusals(network, monkeypatc
     monkeypatch.setattr(uploads, "QUEUED_COST_MAX", 0)
     monkeypatch.setattr(uploads, "_COMMIT_WAIT_S_MAX", 0.01)
     assert await network.post_upload(network.encode_records(1)) == (503, b"the upload queue is full")
+
+
+async def test_worker_vouches_only_for_picks_that_their_sender_has_signed(network, monkeypatch):
+    monkeypatch.setattr(uploads, "answer_member", None)
+    picks = [network.build_pick(index) for index in range(3)]
+    await network.upload_records(0, picks=[picks[0], replace(network.build_pick(0), quality_percent=1)])
+    await network.upload_records(1, picks=[picks[1], network.build_pick(5)])
+    monkeypatch.setattr(ingest, "verify_pick", None)
+    await network.upload_records(2, picks=[picks[2]])
+    assert await network.fetch_pick_keys() == network.get_pick_keys(picks)
+
+
+def test_picks_are_verified_again_if_the_roster_has_replaced_the_key(tmp_path):
+    network = Network(tmp_path)
+    upload = Upload(Cursor(), 1, (network.build_pick(0),))
+    verified_keys = {0: ingest.verify_own_picks(network.roster, 0, upload)}
+    network.members[0] = replace(network.members[0], public_key=bytes(SigningKey.generate().verify_key))
+    network.write_roster()
+    with open_database(network.config) as database:
+        _, counts = ingest.ingest_uploads(database, network.roster, {0: upload}, 0.0, verified_keys)
+    assert (counts["pick", "stored"], counts["pick", "invalid"]) == (0, 1)
 
 
 async def test_uploads_wait_for_a_full_queue(network, monkeypatch):

@@ -57,15 +57,23 @@ def ingest_uploads(
     roster: Roster,
     uploads: Mapping[int, Upload],
     reachable_time: float = 0.0,
+    verified_keys: Mapping[int, bytes] | None = None,
 ) -> tuple[dict[int, Receipt], OutcomeCounts]:
     """Commit `uploads`, given by node index, and return their receipts.
 
-    The catalog has been taking uploads without an interruption since `reachable_time`.
+    The catalog has been taking uploads without an interruption since `reachable_time`. `verified_keys` has
+    the results of `verify_own_picks`, by node index, which count unless `roster` has changed that key.
     """
     # Picks are verified before the write lock is taken, so several catalog processes verify in parallel.
     picks = {pick for index, upload in uploads.items() for pick in upload.picks if pick.node_index == index}
     new_copies = select_new_copies(database, uploads.values())
-    valid_picks = {pick for pick in picks | new_copies if _is_signed(roster, pick)}
+    valid_picks = {
+        pick
+        for index, key in (verified_keys or {}).items()
+        if index < len(roster) and key == roster.get_public_key(index, allow_revoked=True)
+        for pick in uploads[index].picks
+    }
+    valid_picks |= {pick for pick in (picks | new_copies) - valid_picks if _is_signed(roster, pick)}
     invalid_picks = {
         index: {pick for pick in upload.picks if pick.node_index != index or pick not in valid_picks}
         for index, upload in uploads.items()
@@ -77,6 +85,12 @@ def ingest_uploads(
         return transaction.apply_uploads(uploads, invalid_picks), transaction.counts
 
     return database.write(apply_uploads)
+
+
+def verify_own_picks(roster: Roster, node_index: int, upload: Upload) -> bytes | None:
+    """Return the key of `node_index` if it has signed all of `upload.picks` as its own."""
+    is_valid = all(pick.node_index == node_index and _is_signed(roster, pick) for pick in upload.picks)
+    return roster.get_public_key(node_index, allow_revoked=True) if is_valid else None
 
 
 def _is_signed(roster: Roster, pick: Pick) -> bool:

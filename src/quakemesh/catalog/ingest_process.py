@@ -44,11 +44,17 @@ class GroupCommitter:
         self._child_roster: Roster | None = None
         self._restart_time = -math.inf
 
-    def commit_group(self, roster: Roster, uploads: dict[int, Upload], reachable_time: float) -> GroupResult:
+    def commit_group(
+        self,
+        roster: Roster,
+        uploads: dict[int, Upload],
+        reachable_time: float,
+        verified_keys: dict[int, bytes],
+    ) -> GroupResult:
         if len(uploads) < CHILD_UPLOAD_COUNT_MIN or time.monotonic() < self._restart_time:
-            return _commit_group(self._database, roster, uploads, reachable_time)
+            return _commit_group(self._database, roster, uploads, reachable_time, verified_keys)
         try:
-            return self._ask_child(roster, uploads, reachable_time)
+            return self._ask_child(roster, uploads, reachable_time, verified_keys)
         except (OSError, EOFError, pickle.UnpicklingError) as error:
             # The child may have committed. A stale receipt for a first attempt would be taken for a clone's.
             logger.warning("the process that commits uploads failed: error=%r", error)
@@ -62,7 +68,13 @@ class GroupCommitter:
             with contextlib.suppress(BrokenPipeError), child:
                 child.kill()
 
-    def _ask_child(self, roster: Roster, uploads: dict[int, Upload], reachable_time: float) -> GroupResult:
+    def _ask_child(
+        self,
+        roster: Roster,
+        uploads: dict[int, Upload],
+        reachable_time: float,
+        verified_keys: dict[int, bytes],
+    ) -> GroupResult:
         request = b""
         if self._child is None:
             # In its own session, it does not get the terminal's SIGINT.
@@ -79,7 +91,8 @@ class GroupCommitter:
         self._child_roster = roster
         # MessagePack encodes structs many times faster than pickle does.
         self._child.stdin.write(
-            request + pickle.dumps((new_roster, msgspec.msgpack.encode(uploads), reachable_time))
+            request
+            + pickle.dumps((new_roster, msgspec.msgpack.encode(uploads), reachable_time, verified_keys))
         )
         self._child.stdin.flush()
         receipts, counts = pickle.load(self._child.stdout)
@@ -87,10 +100,14 @@ class GroupCommitter:
 
 
 def _commit_group(
-    database: Database, roster: Roster, uploads: dict[int, Upload], reachable_time: float
+    database: Database,
+    roster: Roster,
+    uploads: dict[int, Upload],
+    reachable_time: float,
+    verified_keys: dict[int, bytes],
 ) -> GroupResult:
     try:
-        return ingest_uploads(database, roster, uploads, reachable_time)
+        return ingest_uploads(database, roster, uploads, reachable_time, verified_keys)
     except Exception as error:
         is_unexpected = not isinstance(error, DATABASE_ERRORS)
         logger.error("commit failed: upload_count=%d error=%r", len(uploads), error, exc_info=is_unexpected)
@@ -101,11 +118,11 @@ def _serve_parent() -> None:
     configure_logging()
     with contextlib.closing(Database(create_engine(pickle.load(sys.stdin.buffer)))) as database:
         while True:
-            new_roster, data, reachable_time = pickle.load(sys.stdin.buffer)
+            new_roster, data, reachable_time, verified_keys = pickle.load(sys.stdin.buffer)
             if new_roster is not None:
                 roster = Roster(*new_roster)
             uploads = msgspec.msgpack.decode(data, type=dict[int, Upload])
-            receipts, counts = _commit_group(database, roster, uploads, reachable_time)
+            receipts, counts = _commit_group(database, roster, uploads, reachable_time, verified_keys)
             sys.stdout.buffer.write(pickle.dumps((msgspec.msgpack.encode(receipts), counts)))
             sys.stdout.buffer.flush()
 

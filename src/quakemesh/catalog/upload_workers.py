@@ -24,6 +24,7 @@ from aiohttp import web
 from nacl.public import PrivateKey
 
 from quakemesh.catalog.context import Catalog
+from quakemesh.catalog.ingest import verify_own_picks
 from quakemesh.errors import VerificationError
 from quakemesh.http.server import open_handover_server
 from quakemesh.member.memory import configure_collector
@@ -41,6 +42,8 @@ _RESERVED_CORE_COUNT = 2
 _RESTART_DELAY_S = 2.0
 _BACKLOG_COUNT_MAX, _BACKLOG_DELAY_S_MAX = 4096, 5.0
 _RECEIVE_COUNT_MAX = 64
+_VERIFIED_PICK_COUNT_MAX = 32
+"""Anyone can replay an upload, so more picks are verified only after the sender's rate limit."""
 _HEAD_BYTES_MAX = 64 * 1024
 _REQUEST_LINE = f"POST {UPLOAD_PATH} ".encode()
 _LENGTH = struct.Struct("<I")
@@ -57,6 +60,7 @@ class _Request(msgspec.Struct, array_like=True):
     request_id: int
     node_index: int
     upload: Upload | None
+    verified_key: bytes | None = None
 
 
 class _Answer(msgspec.Struct, array_like=True, tag=True):
@@ -103,7 +107,7 @@ class UploadWorkers:
     """`apply_upload` raises `web.HTTPError` for a refusal, and gets None for an invalid upload."""
 
     def __init__(
-        self, catalog: Catalog, apply_upload: Callable[[int, Upload | None], Awaitable[Receipt]]
+        self, catalog: Catalog, apply_upload: Callable[[int, Upload | None, bytes | None], Awaitable[Receipt]]
     ) -> None:
         self._catalog = catalog
         self._apply_upload = apply_upload
@@ -205,7 +209,7 @@ class UploadWorkers:
 
     async def _answer_request(self, pipe: _Pipe[_Request], request: _Request) -> None:
         try:
-            receipt = await self._apply_upload(request.node_index, request.upload)
+            receipt = await self._apply_upload(request.node_index, request.upload, request.verified_key)
             answer = _Answer(request.request_id, 200, msgspec.msgpack.encode(receipt))
         except web.HTTPError as error:
             text, retry_after = error.text or "", error.headers.get("Retry-After")
@@ -247,7 +251,9 @@ class _Worker:
             raise web.HTTPForbidden(text=str(error)) from error
         request_id = next(self._request_ids)
         future = self._answers[request_id] = asyncio.get_running_loop().create_future()
-        self._pipe.write_message(_Request(request_id, node_index, upload))
+        is_small = len(upload.picks) <= _VERIFIED_PICK_COUNT_MAX
+        verified_key = verify_own_picks(self.roster, node_index, upload) if is_small else None
+        self._pipe.write_message(_Request(request_id, node_index, upload, verified_key))
         if (answer := await future).status == web.HTTPOk.status_code:
             return web.Response(body=encrypt_response(box, answer.body))
         headers = {} if answer.retry_after is None else {"Retry-After": answer.retry_after}

@@ -62,6 +62,8 @@ class UploadService:
         self._catalog = catalog
         self._senders: dict[int, _Sender] = {}
         self._queue: dict[int, Upload] = {}
+        self._verified_keys: dict[int, bytes] = {}
+        """Of the queued uploads whose picks a worker has verified."""
         self._queued_cost = 0
         self._committer = GroupCommitter(catalog.config, catalog.database)
         self._status_reader = StatusReader(catalog)
@@ -87,7 +89,9 @@ class UploadService:
         except web.HTTPForbidden as error:
             raise self._count_refusal("invalid", error) from None
 
-    async def apply_worker_upload(self, node_index: int, upload: Upload | None) -> Receipt:
+    async def apply_worker_upload(
+        self, node_index: int, upload: Upload | None, verified_key: bytes | None
+    ) -> Receipt:
         """None is an invalid upload. A refusal would cost a second request, so a full queue is waited for."""
         if upload is None:
             raise self._count_refusal("invalid", web.HTTPForbidden())
@@ -103,7 +107,7 @@ class UploadService:
             except TimeoutError:
                 error = _build_unavailable_error("the upload queue is full")
                 raise self._count_refusal("overloaded", error) from None
-        return await self._apply_upload(self._catalog, node_index, upload)
+        return await self._apply_upload(self._catalog, node_index, upload, verified_key)
 
     def request_commit(self) -> None:
         """Even without an upload, a commit records the roster and retries the unverified certificates."""
@@ -115,11 +119,12 @@ class UploadService:
             while await self._upload_queued.wait():
                 self._upload_queued.clear()
                 uploads, self._queue, self._queued_cost = self._queue, {}, 0
+                verified_keys, self._verified_keys = self._verified_keys, {}
                 self._queue_emptied.set()
                 interval_s = min(_COMMIT_INTERVAL_S_MAX, _COMMIT_INTERVAL_S_PER_UPLOAD * len(uploads))
                 self._commit_start_time = time.monotonic()
                 self._catalog.health_check.record_commit_start()
-                self._commit = executor.submit(self._ingest_group, uploads)
+                self._commit = executor.submit(self._ingest_group, uploads, verified_keys)
                 receipts = await asyncio.wrap_future(self._commit)
                 self._catalog.health_check.record_commit_end(receipts.keys() == uploads.keys())
                 for node_index in uploads:
@@ -141,12 +146,14 @@ class UploadService:
         timeout_s = self._commit_start_time + _COMMIT_WAIT_S_MAX - time.monotonic()
         return bool(concurrent.futures.wait([self._commit], max(0.0, timeout_s)).done)
 
-    def _ingest_group(self, uploads: dict[int, Upload]) -> dict[int, Receipt]:
+    def _ingest_group(
+        self, uploads: dict[int, Upload], verified_keys: dict[int, bytes]
+    ) -> dict[int, Receipt]:
         if abs((now := time.time()) - self._stored_time) > HEALTH_INTERVAL_S:
             self._reachable_time = now
         with self._commit_seconds.time():
             receipts, counts = self._committer.commit_group(
-                self._catalog.roster, uploads, self._reachable_time
+                self._catalog.roster, uploads, self._reachable_time, verified_keys
             )
         if receipts is None:
             return {}
@@ -159,7 +166,9 @@ class UploadService:
         if self._queued_cost >= QUEUED_COST_MAX and not self._wait_for_commit():
             raise self._count_refusal("overloaded", _build_unavailable_error("the upload queue is full"))
 
-    async def _apply_upload(self, catalog: Catalog, node_index: int, upload: Upload) -> Receipt:
+    async def _apply_upload(
+        self, catalog: Catalog, node_index: int, upload: Upload, verified_key: bytes | None = None
+    ) -> Receipt:
         sender = self._senders.setdefault(node_index, _Sender())
         if (receipt := sender.receipt) and upload.cursor.upload_count < receipt.cursor.upload_count:
             # Anyone can replay an upload, so it reaches neither the node's token bucket nor the write lock.
@@ -174,9 +183,11 @@ class UploadService:
                     is_stale=True,
                     is_revoked=catalog.roster.is_revoked(node_index),
                 )
-        return await self._commit_upload(node_index, sender, upload)
+        return await self._commit_upload(node_index, sender, upload, verified_key)
 
-    async def _commit_upload(self, node_index: int, sender: _Sender, upload: Upload) -> Receipt:
+    async def _commit_upload(
+        self, node_index: int, sender: _Sender, upload: Upload, verified_key: bytes | None
+    ) -> Receipt:
         certificate_count = len(upload.certificates) + len(upload.epoch_changes)
         cost = (
             _UPLOAD_COST + len(upload.picks) + len(upload.pick_copies) + _CERTIFICATE_COST * certificate_count
@@ -187,6 +198,8 @@ class UploadService:
             raise self._count_refusal("rate_limited", web.HTTPTooManyRequests(headers=headers))
         sender.pending_receipt = asyncio.get_running_loop().create_future()
         self._queue[node_index] = upload
+        if verified_key is not None:
+            self._verified_keys[node_index] = verified_key
         self._queued_cost += cost
         self._upload_queued.set()
         receipt = await sender.pending_receipt
