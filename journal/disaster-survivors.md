@@ -6,7 +6,7 @@
 
 | Run, before any change | Result |
 |---|---|
-| Virtual time, the same 3,800 nodes and seed, the main shock | Passes. That node has a Wi-Fi dropout from second 27 to 53, during which its three aggregators and all three relays fail. |
+| Virtual time, the same 3,800 nodes and seed, two quakes | Two slow warnings in the aftershock, in cells with one relay and with none. The main shock passes. That node has a Wi-Fi dropout from second 27 to 53, during which its three aggregators and all three relays fail. |
 | Virtual time, 1,200 nodes, two quakes, 3 seeds | All pass. |
 | Virtual time, 300 nodes with a city's relays and 55 to 70% failing, 5 seeds | One slow warning, of a node like that one |
 | The same with 400 nodes, 63 on a core, 4 seeds | One late alert and one slow alarm, both in the aftershock |

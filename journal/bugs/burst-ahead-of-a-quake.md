@@ -85,3 +85,9 @@ A wave now shares the ID of an event that began under 2.5 s earlier, if 60% of t
 
 The conditions were chosen on these cases. With the travel time between the onsets added to the 2.5 s, the rule absorbed the second quake in 2 of 25 `pair` cases at 80 to 300 nodes. Without it, it applies to none of those, nor to 25 `doublet` and 25
 `foreshock` cases. A real second quake within 2.5 s of a weak, local first one shares its ID. The test is `tests/seismology/test_burst_as_onset.py`.
+
+## The committee chose the burst's evidence
+
+Seed 3084000052 failed again after a change of timing. Two associators had seven true picks, while the third had two, and cited the burst once its wait had ended. The committee took the evidence of the lowest sender index.
+It now takes the latest quorum among the agreeing associators, if that is at least 0.5 s later. That adds no wait. **The gain on new seeds was not measured,** and it does nothing if all associators cite the burst. The test is
+`tests/mesh/test_evidence_choice.py`.

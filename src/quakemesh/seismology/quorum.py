@@ -27,6 +27,8 @@ QUORUM_DISTANCE_KM_MAX = 15.0
 EVIDENCE_COUNT_MAX = 6
 FOOTPRINT_RADIUS_KM = 1.0
 """The reach of one local noise source, such as a bus or a construction site."""
+BURST_GAP_S_MIN = 0.5
+"""Picks that are this far ahead of the others may be those of a burst."""
 
 # Pairs of (apparent velocity in km/s, tolerance in s), strictest first. The last one allows for site delays
 # and late picks, and defines the quorum. Selection tries the stricter ones first.
@@ -39,7 +41,6 @@ _PREFERRED_SPACING_KM = 5.0
 _CORROBORATION_AGE_S_MAX = PICK_AGE_S_MAX / 2
 # A quake would have been confirmed before its first quorum is this old, or its alert is late in any case.
 _OVERDUE_AGE_S = 1.4
-_BURST_GAP_S_MIN = 0.5
 _LATER_QUORUM_TIMEOUT_S = 0.9
 _TYPICAL_FREQUENCY_HZ = 12.0
 # Among the picks of one wave, a high frequency is as much a sign of noise as an arrival this much earlier.
@@ -103,7 +104,7 @@ def _is_later_quorum_due(stations: StationTable, observations: Sequence[Observat
     times = np.sort([item.arrival_time for item in observations])
     gaps_s = np.diff(times)
     resumed_time = times.item(gaps_s.argmax() + 1)
-    if gaps_s.max() < _BURST_GAP_S_MIN or resumed_time <= now - _LATER_QUORUM_TIMEOUT_S:
+    if gaps_s.max() < BURST_GAP_S_MIN or resumed_time <= now - _LATER_QUORUM_TIMEOUT_S:
         return False
     quorum = select_quorum(stations, observations)
     if quorum is None or resumed_time <= quorum[1].arrival_time:

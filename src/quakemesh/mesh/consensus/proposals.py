@@ -6,7 +6,7 @@ that is already believed wait in a queue, from which a few districts are reviewe
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from itertools import chain
 
@@ -30,6 +30,7 @@ from quakemesh.protocol.messages import Proposal
 from quakemesh.protocol.observations import split_records, unpack_observation
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.quorum import BURST_GAP_S_MIN
 from quakemesh.seismology.tracking.events import is_same_quake
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution
 
@@ -272,7 +273,8 @@ class ProposalTable:
             self._districts[district].remove(agreed)
             return self._submit_agreed(district, entry)
         detection = self._decode_detection(agreed.proposal)
-        self._planner.add_detection(district, detection, agreed.proposal.evidence, self._clock.wall, event_id)
+        evidence = _select_evidence(agreed, agreeing.values())
+        self._planner.add_detection(district, detection, evidence, self._clock.wall, event_id)
         if not entry.is_deferrable:
             self._believed_solutions.append((self._clock.monotonic, detection.solution))
         for other in matching:
@@ -297,6 +299,14 @@ class ProposalTable:
         if is_trusted or is_cut_off:
             detection = Detection(alert.solution, tuple(pick.to_observation() for pick in alert.evidence))
             self._planner.add_detection(_NO_DISTRICT, detection, alert.evidence, self._clock.wall)
+
+
+def _select_evidence(agreed: _Entry, agreeing: Iterable[_Entry]) -> tuple[Pick, ...]:
+    """A quorum that is far ahead of another replica's may be a burst which was taken for the wave's onset."""
+    own = agreed.proposal.evidence
+    verified = (entry.proposal.evidence for entry in agreeing if entry.is_verified)
+    latest = max(verified, key=lambda evidence: evidence[0].arrival_time)
+    return latest if latest[0].arrival_time - own[0].arrival_time >= BURST_GAP_S_MIN else own
 
 
 def _find_agreement(agreeing: dict[int, _Entry], required_agreement: int) -> tuple[_Entry, str | None] | None:
