@@ -55,7 +55,7 @@ def generate_picks(family, city, seed):
     return sort_picks(pick for source in sources for pick in pick_source(rng, city, source, "test"))
 
 
-def run_case(family, node_count, layout, seed):
+def run_case(family, node_count, layout, duration_s, seed):
     city, margin = build_city(node_count, layout, seed), -math.inf
     stations, compute_log_odds = StationTable.from_stations(city.stations), decision_rule.compute_log_odds
 
@@ -67,8 +67,11 @@ def run_case(family, node_count, layout, seed):
         margin = max(margin, result[0] - threshold)
         return result
 
+    picks = [
+        item for item in generate_picks(family, city, seed) if item.received_time < EVENT_TIME + duration_s
+    ]
     with patch.object(decision_rule, "compute_log_odds", record_margin):
-        alerts = list(replay_picks(stations, generate_picks(family, city, seed)))
+        alerts = list(replay_picks(stations, picks))
     return Outcome(margin, compute_alarmed_share(stations, alerts) if alerts else None)
 
 
@@ -100,13 +103,15 @@ def main(
     families: list[str],
     nodes: int = 38_000,
     layout: str = "citywide",
+    duration_s: float = math.inf,
     first_seed: int = FIRST_SEED,
     seeds: int = 100,
     workers: int = 2,
 ):
-    """`families` are keys of `YEARLY_COUNTS`."""
+    """`families` are keys of `YEARLY_COUNTS`. `duration_s` ends each case early, to save CPU time."""
     margins = (f"margin {margin}" for margin in MARGINS)
     rates = "alerts: a year", "alarms: a year", "alarmed share by seed"
     print("noise", "cases a year", "replayed", *margins, "highest", *rates, sep=" | ")
     for family in families:
-        print_outcomes(family, map_seeds(run_case, (family, nodes, layout), first_seed, seeds, workers))
+        arguments = family, nodes, layout, duration_s
+        print_outcomes(family, map_seeds(run_case, arguments, first_seed, seeds, workers))
