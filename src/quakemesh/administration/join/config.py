@@ -33,7 +33,7 @@ class JoinConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         if not (_ORIGIN_PATTERN.match(self.url) and self.url.rstrip("/").endswith("/join")):
-            raise ValueError(f"url is {self.url!r}; expected one such as https://quake.example.org:8443/join")
+            raise ValueError(f"url is {self.url!r}; expected one such as https://quake.example.org:8444/join")
         if self.tile_url is not None and not (
             self.tile_origin and all(name in self.tile_url for name in ("{z}", "{x}", "{y}"))
         ):
