@@ -17,6 +17,7 @@ from quakemesh.protocol.messages import PickReport
 from quakemesh.protocol.observations import round_level
 from quakemesh.protocol.picks import Pick, sign_pick
 from quakemesh.seismology.alarm_score import compute_site_level
+from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S, UPDATE_DURATIONS_S
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
@@ -25,6 +26,9 @@ _URGENT_RISE_RATIO = 1.4
 _REQUIRED_AGGREGATOR_COUNT = 2
 # After a warning, a dense cell reports durations with these whole seconds only for its leading picks.
 _OPTIONAL_WHOLE_SECONDS = (0, 2, 4, 5)
+_DUE_DURATIONS_S = (UPDATE_DURATIONS_S[-1], *DECAY_UPDATE_DURATIONS_S)
+_MAPPED_PEAK_M_S2_MIN = 0.1
+"""After such shaking, the rescuers' map lists a node as silent if an update at those durations is missing."""
 
 
 @dataclass(slots=True)
@@ -92,10 +96,14 @@ class Reporter:
         if is_urgent:
             open_pick.urgent_report = report
             self.on_urgent_level(compute_site_level(report))
+        is_due = not is_repeated and report.duration_s in _DUE_DURATIONS_S
+        is_due &= report.peak_amplitude >= _MAPPED_PEAK_M_S2_MIN
         if not is_repeated and not self._phase.is_refinement(report):
             # The acknowledgement detects aggregators that failed after the pick.
             self._send_report(report, needs_ack=not self._health.is_congested)
-        elif is_urgent or not self._member.is_cell_dense or self._phase.is_leading(report):
+        elif is_due and report.duration_s in DECAY_UPDATE_DURATIONS_S:
+            self._publish_due_update(report)
+        elif is_urgent or is_due or not self._member.is_cell_dense or self._phase.is_leading(report):
             self._send_report(report, needs_ack=False)
         elif int(report.duration_s) not in _OPTIONAL_WHOLE_SECONDS:
             # If one of these aggregators has failed, the adjacent cells record the same shaking.
@@ -110,6 +118,16 @@ class Reporter:
         for key, open_pick in list(self._open_picks.items()):
             if open_pick.created_time < cutoff_time:
                 del self._open_picks[key]
+
+    def _publish_due_update(self, report: PickReport) -> None:
+        """The acknowledgement detects aggregators that the S wave has destroyed."""
+        cell = self._member.cell
+        if (
+            cell is not None
+            and not self._member.is_revoked
+            and self._clock.is_fresh(report.pick.arrival_time)
+        ):
+            self._routes.get_cell_route(cell).publish(report.pick.sequence, report)
 
     def _send_report(self, report: PickReport, needs_ack: bool, replica_count: int | None = None) -> None:
         pick = report.pick
