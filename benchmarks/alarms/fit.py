@@ -12,7 +12,6 @@ from quakemesh.seismology.classification.model import Model
 
 _NETWORK_COUNT, _HIDDEN_COUNT = 4, 12
 _STEP_COUNT, _BATCH_CASE_COUNT, _BATCH_RESIDENT_COUNT = 2000, 96, 64
-_BATCH_ROW_COUNT = 8
 _LEARNING_RATE, _WEIGHT_DECAY = 0.02, 0.004
 # The width of the smoothed threshold at the first and the last step, in natural logarithms of a level.
 _THRESHOLD_WIDTHS = (0.6, 0.2)
@@ -84,9 +83,7 @@ def _compute_gradients(parameters, cases, case_weights, width):
     outputs = (sums * gates) @ output_weights + output_bias
     onset_levels = table.inputs.base_levels[states] * np.exp(outputs.clip(-10.0, np.log(FACTOR_MAX)))
     levels = np.maximum(onset_levels, table.measured_levels[states])
-    margins, rows = table.find_margins(
-        states, indexes, np.log(levels + 1e-9), costs.shape[2], _BATCH_ROW_COUNT
-    )
+    margins, rows = table.find_margins(states, indexes, np.log(levels + 1e-9), costs.shape[2])
     spreads = 1 + (margins / np.float32(2 * width)) ** 2
     slopes = costs[cases] / (spreads * spreads * spreads)
     errors = -0.4 / width * np.bincount(rows.ravel(), slopes.ravel(), len(states)) * case_weights[indexes]

@@ -11,7 +11,6 @@ from benchmarks.alarms.noise import NOISE_STEP_TIMES_S, iterate_noise_cases
 from benchmarks.alarms.samples import build_sample_case, forge_picks
 from benchmarks.alarms.scoring import Truth, build_truth
 from quakemesh.protocol.observations import round_level
-from quakemesh.protocol.topology import Topology
 from quakemesh.replay.engine import Replay
 from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, ShakingField
 from quakemesh.seismology.alarm_model import FACTOR_MAX
@@ -24,6 +23,8 @@ STEP_TIMES_S = np.r_[0.4:1.59:0.05, 1.6:2.99:0.1, 3.0:4.99:0.25, 5.0:10.1:0.6]
 # The replay of the whole city is too slow for hundreds of cases, so they have no source, and end early.
 CITY_NODE_COUNT_MIN, CITY_DURATION_S = 20_000, 5.0
 
+# Half of the recorded neighborhoods are the earliest ones, and half an even sample of the others.
+_NEIGHBORHOOD_COUNT_MAX = 40
 # In a large network, the source adds little after this time.
 _LARGE_NODE_COUNT, _LOCAL_DURATION_S, _DISTANT_DURATION_S = 5000, 3.5, 6.0
 
@@ -80,9 +81,7 @@ def record_noise_case(case):
     )
     field.set_live(case.nodes, case.is_live)
     return Recording(
-        truth,
-        np.empty((0, 8)),
-        record_fields([field], case.picks, case.start_time, truth, NOISE_STEP_TIMES_S),
+        truth, np.empty((0, 8)), record_field(field, case.picks, case.start_time, truth, NOISE_STEP_TIMES_S)
     )
 
 
@@ -95,8 +94,8 @@ def _record_case(key):
         picks = [pick for pick in picks if pick.received_time < start_time + duration_s]
     sources = np.array([] if is_city else _list_sources(case.stations, picks)).reshape(-1, 8)
     sources[:, 0] -= start_time
-    fields = _build_district_fields(case.stations)
-    yield Recording(truth, sources, record_fields(fields, case.picks, start_time, truth))
+    field = ShakingField(case.stations, np.arange(key.node_count))
+    yield Recording(truth, sources, record_field(field, case.picks, start_time, truth))
     if key.family.endswith("small") and key.node_count < _LARGE_NODE_COUNT:
         yield record_forged_case(key, case.stations, case.picks, start_time, truth)
 
@@ -104,8 +103,8 @@ def _record_case(key):
 def record_forged_case(key, stations, picks, start_time, truth):
     """Every alarm counts as needless, and the quake as confirmed."""
     truth = truth._replace(family="forged", node_count=0, intensities=0 * truth.intensities)
-    fields, picks = _build_district_fields(stations), forge_picks(picks, start_time, key[2:])
-    return Recording(truth, np.empty((0, 8)), record_fields(fields, picks, start_time, truth))
+    field, picks = ShakingField(stations, np.arange(key.node_count)), forge_picks(picks, start_time, key[2:])
+    return Recording(truth, np.empty((0, 8)), record_field(field, picks, start_time, truth))
 
 
 def _list_sources(stations, picks):
@@ -135,45 +134,22 @@ def _list_sources(stations, picks):
     return rows
 
 
-def _build_district_fields(stations):
-    """A network alarms on the highest forecast of all districts, which overlap."""
-    topology = Topology(stations, np.arange(len(stations.site_index)))
-    districts = range(len(topology.district_cells))
-    return [ShakingField(stations, topology.get_covered_nodes(district)) for district in districts]
-
-
-def record_fields(fields, picks, start_time, truth, step_times_s=STEP_TIMES_S):
-    """Return one `FieldRecording` with the neighborhoods of all `fields`."""
-    picks, recordings, offset = list(_filter_level_updates(picks)), [], 0
-    nodes = [pick.observation.node_index for pick in picks]
-    for field in fields:
-        field_picks = [picks[index] for index in np.flatnonzero(np.isin(nodes, field._nodes))]
-        recording = _record_field(field, field_picks, start_time, truth, step_times_s)
-        recordings.append(recording._replace(neighborhoods=recording.neighborhoods + offset))
-        offset += len(recording.radii_km)
-    return FieldRecording(*map(np.concatenate, zip(*recordings, strict=True)))
-
-
-def _filter_level_updates(picks):
-    """Of the updates that change only the level, yield the urgent ones, as in the mesh."""
-    durations_s = {}
-    for pick in picks:
-        item = pick.observation
-        key = item.node_index, item.arrival_time
-        if durations_s.get(key) != item.duration_s or compute_site_level(item) >= STRONG_AMPLITUDE_M_S2:
-            durations_s[key] = item.duration_s
-            level = round_level(item.level) if item.level else item.level
-            yield pick._replace(observation=replace(item, level=level))
-
-
-def _record_field(field, picks, start_time, truth, step_times_s):
-    pending, is_live, rows, states = picks[::-1], field.find_live_sites(), np.arange(len(field._centers)), []
+def record_field(field, picks, start_time, truth, step_times_s=STEP_TIMES_S):
+    """Of the updates that change only the level, `field` gets the urgent ones, as in the mesh."""
+    pending, is_live, rows = (
+        picks[::-1],
+        field.find_live_sites(),
+        _sample_neighborhoods(field, picks, start_time),
+    )
+    durations_s, states = {}, []
     for step, elapsed_s in enumerate(step_times_s):
         now = start_time + elapsed_s
-        if step and (not pending or pending[-1].received_time > now):
-            continue
         while pending and pending[-1].received_time <= now:
-            field.add_observation(pending.pop().observation)
+            item = pending.pop().observation
+            key = item.node_index, item.arrival_time
+            if durations_s.get(key) != item.duration_s or compute_site_level(item) >= STRONG_AMPLITUDE_M_S2:
+                durations_s[key] = item.duration_s
+                field.add_observation(replace(item, level=round_level(item.level)) if item.level else item)
         selections = field.select_first_picks(rows, is_live, now), field.select_strongest(rows, is_live, now)
         inputs, measured_levels = field.reduce_selections(rows, *selections, now)
         indexes = np.flatnonzero(
@@ -181,7 +157,29 @@ def _record_field(field, picks, start_time, truth, step_times_s):
         )
         values = (array[indexes].astype(np.float32) for array in (measured_levels, *inputs))
         states.append((np.full(len(indexes), step), indexes, *values))
-    centers = field._centers[:, None]
+        if not pending and step:
+            break
+    centers = field._centers[rows, None]
     center_degrees = field._projection.to_degrees(centers.real, centers.imag)
     distances_km = compute_distance_km(*center_degrees, truth.latitudes, truth.longitudes).astype(np.float32)
-    return FieldRecording(*map(np.concatenate, zip(*states, strict=True)), distances_km, field._radii_km)
+    return FieldRecording(
+        *map(np.concatenate, zip(*states, strict=True)), distances_km, field._radii_km[rows]
+    )
+
+
+def _sample_neighborhoods(field, picks, start_time):
+    if (count := len(field._centers)) <= _NEIGHBORHOOD_COUNT_MAX:
+        return np.arange(count)
+    times, sites = (
+        np.full(len(field._points) + 1, np.inf),
+        dict(zip(field._nodes.tolist(), field._node_sites, strict=True)),
+    )
+    for received_time, _, item in reversed(picks):
+        if not item.duration_s and item.arrival_time > start_time - 0.5 and item.node_index in sites:
+            times[sites[item.node_index]] = received_time
+    ordered = np.sort(times[field._neighborhoods])
+    order, half_count = (
+        ordered[:, min(11, ordered.shape[1] - 1)].argsort(kind="stable"),
+        _NEIGHBORHOOD_COUNT_MAX // 2,
+    )
+    return np.append(order[:half_count], order[np.linspace(half_count, count - 1, half_count).astype(int)])

@@ -4,7 +4,7 @@ import numpy as np
 
 from benchmarks.alarms.recording import CITY_DURATION_S, CITY_NODE_COUNT_MIN, STEP_TIMES_S
 from benchmarks.alarms.scoring import Residents
-from quakemesh.seismology.alarm_model import FACTOR_MAX, OnsetInputs
+from quakemesh.seismology.alarm_model import OnsetInputs
 from quakemesh.seismology.alarm_rule import (
     MAGNITUDES,
     compute_alarm_magnitude,
@@ -39,9 +39,7 @@ _CITY_DELAY_WEIGHT = 2.0
 
 _CITY_FIRST_ALERT_S = 0.5
 _LOG_LEVEL_MIN, _LOG_LEVEL_SPAN = -3.0, 40.0
-_ROW_BITS, _ROW_COUNT_MAX = 24, 64
-# A lower level is far from any alarm.
-_STATE_LEVEL_MIN = 0.2
+_ROW_BITS = 24
 _DISTANCES_KM = np.concatenate([[0.0], np.geomspace(0.5, 400.0, 120)])
 _SOURCE_REACHES_KM = [
     np.interp(
@@ -58,7 +56,7 @@ class RuleTable:
     """The *states* of all recordings, sorted by case, neighborhood and step."""
 
     def __init__(self, recordings):
-        self._recordings, fields = recordings, [_select_states(item) for item in recordings]
+        self._recordings, fields = recordings, [item.field for item in recordings]
         self.residents = Residents([item.truth for item in recordings])
         offsets = np.cumsum([0, *(len(field.radii_km) for field in fields)])
         neighborhoods = np.concatenate(
@@ -84,20 +82,18 @@ class RuleTable:
         states = np.concatenate([np.arange(self._starts[case], self._starts[case + 1]) for case in cases])
         return states, np.repeat(np.arange(len(cases)), np.diff(self._starts)[cases])
 
-    def find_margins(self, states, indexes, log_levels, resident_count, row_count_max):
+    def find_margins(self, states, indexes, log_levels, resident_count):
         """Return by how much the best level so far exceeds the one that alarms, and its row in `states`.
 
-        The axes are the case, the step and the resident. Each step uses its `row_count_max` highest rises.
+        The axes are the case, the step and the resident.
         """
         highest = np.maximum.accumulate(
             log_levels.clip(_LOG_LEVEL_MIN) + _LOG_LEVEL_SPAN * self._neighborhoods[states]
         )
         rows = np.flatnonzero((np.diff(highest, prepend=-np.inf) > 0) & (log_levels > _LOG_LEVEL_MIN))
         cells = indexes[rows] * len(STEP_TIMES_S) + self._steps[states[rows]]
-        order = np.argsort(_LOG_LEVEL_SPAN * cells - log_levels[rows])
-        rows, cells = rows[order], cells[order]
-        is_kept = np.arange(len(cells)) - cells.searchsorted(cells) < row_count_max
-        rows, (cells, starts) = rows[is_kept], np.unique(cells[is_kept], return_index=True)
+        rows = rows[cells.argsort()]
+        cells, starts = np.unique(np.sort(cells), return_index=True)
         margins = (
             log_levels[rows, None] - self._required_logs[self._neighborhoods[states[rows]], :resident_count]
         )
@@ -114,9 +110,7 @@ class RuleTable:
         times = np.full(self.residents.is_strong.shape, np.inf)
         for cases in np.array_split(self.list_active_cases(), len(times) // 100 + 1):
             states, indexes = self.list_states(cases)
-            margins, _ = self.find_margins(
-                states, indexes, log_levels[states], times.shape[1], _ROW_COUNT_MAX
-            )
+            margins, _ = self.find_margins(states, indexes, log_levels[states], times.shape[1])
             times[cases] = np.append(STEP_TIMES_S, np.inf)[(margins < 0).sum(axis=1)]
         return np.maximum(times, self._first_times[:, None])
 
@@ -166,16 +160,6 @@ class RuleTable:
     def compute_cost_s(self, times):
         costs = self.compute_step_costs()
         return float(costs[STEP_TIMES_S[:, None] < times[:, None]].sum() - costs.clip(max=0).sum())
-
-
-def _select_states(recording):
-    """Return the states that can decide an alarm. A city has 12,000 in each case."""
-    field = recording.field
-    is_kept = np.maximum(FACTOR_MAX * field.base_levels, field.measured_levels) >= _STATE_LEVEL_MIN
-    order = field.neighborhoods.argsort(kind="stable")
-    values = np.column_stack([field.neighborhoods, field.base_levels, field.features])[order]
-    is_kept[order[1:]] &= (values[1:] != values[:-1]).any(axis=1)
-    return field._replace(**{name: getattr(field, name)[is_kept] for name in field._fields[:5]})
 
 
 def _get_first_alert_time(recording):

@@ -75,6 +75,8 @@ _HIGH_FREQUENCY_AMPLITUDE_M_S2 = 0.4
 _EVIDENCE_LEVEL_MIN = 0.04
 _EVIDENCE_COUNT_MAX = 256
 _CACHED_AREA_COUNT = 4
+# A city alarms on the highest of about 1,000 forecasts, and the fit records only 40 of them.
+_DENSE_SITE_COUNTS, _DENSE_GAIN = (96, 300), 0.5
 
 
 class Selection(NamedTuple):
@@ -116,7 +118,7 @@ class ShakingField:
         points = np.append(self._points, np.nan)[self._neighborhoods]
         self._centers = np.nanmean(points, axis=1)
         self._radii_km = np.nanmax(np.abs(points - self._centers[:, None]), axis=1)
-        self._site_counts = np.array([len(row) for row in rows])
+        self._forecast_gains = np.interp([len(row) for row in rows], _DENSE_SITE_COUNTS, (1.0, _DENSE_GAIN))
         self._anchors = self._points[self._neighborhoods[:, 0]]
         self._patches = PatchFinder(self._projection, self._points, self._neighborhoods)
         self._unalarmed_anchors: LRUCache[AlarmArea, BoolArray] = LRUCache(_CACHED_AREA_COUNT)
@@ -207,7 +209,9 @@ class ShakingField:
         site_levels = base_levels, has_pick * self._sites.measured_level
         selections = self.select_first_picks(rows, is_live, now), self.select_strongest(rows, is_live, now)
         inputs, measured_levels = self.reduce_selections(rows, *selections, now)
-        levels = np.array([forecast_onset_levels(inputs, self._model), measured_levels])
+        levels = np.array(
+            [self._forecast_gains[rows] * forecast_onset_levels(inputs, self._model), measured_levels]
+        )
         best_indexes, best_levels, anchors = levels.argmax(axis=0), levels.max(axis=0), self._anchors[rows]
         priorities = best_levels.clip(max=LEVEL_MAX) * (best_levels >= level_min)
         is_highest, is_candidate = np.arange(len(rows)) == best_levels.argmax(), priorities > 0
@@ -281,9 +285,7 @@ class ShakingField:
             SiteValues(*self._values[:, first_picks.sites]),
             first_picks.sites < len(self._points),
         )
-        inputs = compute_onset_inputs(
-            picks, has_pick, first_picks.ranks, levels, self._radii_km[rows], self._site_counts[rows]
-        )
+        inputs = compute_onset_inputs(picks, has_pick, first_picks.ranks, levels, self._radii_km[rows])
         # Thunder and sonic booms reach such levels too, so only lasting shaking is expected to grow.
         is_lasting = self._is_strong[strongest.sites].sum(axis=1) >= strongest.ranks
         return inputs, np.where(is_lasting, MEASURED_GAIN * levels, levels)

@@ -18,7 +18,7 @@ FACTOR_MAX = 15.0
 
 FEATURE_NAMES = (
     *("level", "peak", "frequency", "recent_ratio", "growth"),
-    *("onset_level", "duration", "s_share", "pick_count", "measured_level", "radius", "site_count"),
+    *("onset_level", "duration", "s_share", "pick_count", "measured_level", "radius"),
 )
 
 _AMPLITUDE_MIN = 0.002
@@ -55,7 +55,6 @@ def compute_onset_inputs(
     ranks: IndexArray,
     measured_levels: FloatArray,
     radii_km: FloatArray,
-    site_counts: IndexArray,
 ) -> OnsetInputs:
     """`picks` and `has_pick` have a row for each neighborhood, of which `ranks` picks must reach a level."""
     rows, counts = np.arange(len(ranks)), has_pick.sum(axis=1).clip(1)
@@ -76,7 +75,6 @@ def compute_onset_inputs(
             counts,
             np.log(np.maximum(measured_levels, _LEVEL_MIN)),
             np.log(np.maximum(radii_km, _RADIUS_KM_MIN)),
-            np.log(site_counts),
         ]
     )
     # A picks file has no amplitude updates, or no frequencies.
