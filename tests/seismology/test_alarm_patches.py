@@ -3,13 +3,16 @@
 import numpy as np
 import pytest
 
+from quakemesh.mesh.roles.shaking_monitor import ShakingMonitor
+from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.observations import pack_observation, unpack_observation
-from quakemesh.seismology.alarm_area import compute_area_intensity, merge_areas
+from quakemesh.protocol.picks import Pick
+from quakemesh.seismology.alarm_area import build_zone, compute_area_intensity, merge_areas
 from quakemesh.seismology.alarm_rule import forecast_shaking_area
 from quakemesh.seismology.alarm_score import PATCH_AMPLITUDE_M_S2
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.quorum import QUORUM_DISTANCE_KM_MAX
-from quakemesh.seismology.types import Observation
+from quakemesh.seismology.types import Observation, Solution
 from tests.seismology.networks import ORIGIN_TIME, PROJECTION, draw_stations
 from tests.seismology.test_alarm_field import NETWORKS, add_shaking, build_field, list_nearest_nodes
 
@@ -76,6 +79,19 @@ def test_patch_needs_a_quake_that_its_neighborhood_feels(node_count, side_km, fa
     add_shaking(field, range(node_count), amplitude, ORIGIN_TIME - age_s)
     add_shaking(field, list_nearest_nodes(stations, faulty_count), 5.0)
     assert not find_patch_area(field)
+
+
+def test_patch_is_reported_only_after_a_large_quake_would_have_alarmed_widely():
+    field = build_field(stations := draw_stations(2400, 9.5))
+    add_shaking(field, range(2400), 0.1)
+    add_shaking(field, list_nearest_nodes(stations, 8), 1.0)
+    solution = Solution(ORIGIN_TIME - 2, *PROJECTION.to_degrees(0, 0), 10.0, 2.0, 1.0, 1.0, 0.1, 100)
+    evidence = (Pick(0, 0, round(1000 * ORIGIN_TIME), 0.1, 0.9, b""),)
+    alert = Alert("event", 1, "active", 0, solution, evidence, alarm_area=build_zone(0, 0, np.ones(14)))
+    monitor = ShakingMonitor(stations)
+    review = monitor.review_field(field, [alert], [], ORIGIN_TIME + 1.1)
+    assert (review.peaks, review.next_time) == ((), ORIGIN_TIME + 1.5)
+    assert monitor.review_field(field, [alert], [], review.next_time).peaks
 
 
 def test_record_keeps_the_amplitude_of_a_patch():

@@ -14,6 +14,8 @@ from quakemesh.seismology.alarm_score import PATCH_AMPLITUDE_M_S2, STRONG_AMPLIT
 from quakemesh.seismology.types import LEVEL_MAX
 
 _FIRST_PICK_COUNT = 6
+# A patch can wait for the regular update at 1 s, so the first seconds of a large quake get no further load.
+_PATCH_DURATION_S_MIN = 2.0
 
 
 class LevelFilter:
@@ -56,7 +58,11 @@ class LevelFilter:
         )
 
     def _can_complete_patch(self, report: PickReport) -> bool:
-        return report.peak_amplitude >= PATCH_AMPLITUDE_M_S2 and self.is_urgent(PATCH_AMPLITUDE_M_S2)
+        return (
+            report.duration_s >= _PATCH_DURATION_S_MIN
+            and report.peak_amplitude >= PATCH_AMPLITUDE_M_S2
+            and self.is_urgent(PATCH_AMPLITUDE_M_S2)
+        )
 
     def _find_urgent_level(self) -> float:
         now = self._clock.wall

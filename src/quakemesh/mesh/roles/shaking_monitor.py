@@ -80,8 +80,8 @@ class ShakingMonitor:
             return ShakingReview(next_time=self._reviewed_time + interval_s)
         areas = [area, *(alert.get_alarm_area() for alert in open_alerts if alert.is_live(now))]
         peaks = field.find_peaks(now, PEAK_LEVEL_MIN, SHAKING_PEAK_COUNT_MAX, areas)
-        peaks += self._find_patches(field, peaks, open_alerts, now)
-        if peaks:
+        patches = self._find_patches(field, peaks, open_alerts, now)
+        if peaks := peaks + patches:
             self._reviewed_time = now
         # An operator's cancellation is final for the shaking that preceded it.
         cancelled_times = [alert.issued_time for alert in alerts if alert.status == "cancelled"]
@@ -93,6 +93,10 @@ class ShakingMonitor:
         gains: dict[ShakingPeak, Gain] = {}
         renewing_observations: Sequence[Observation] = ()
         for peak in peaks:
+            if peak in patches and now < peak.arrival_time + DETECTOR_TIMEOUT_S:
+                # In a large quake, a version for a patch would only delay the one that alarms widely.
+                gains[peak] = Gain.NONE
+                continue
             if (alert := select_alert(peak, open_alerts, now)) is None:
                 detection = detection or (
                     None if is_detected else _detect_quake(field, peak, open_alerts, now)
@@ -108,7 +112,8 @@ class ShakingMonitor:
         due_peaks = sorted(filter(gains.__getitem__, peaks), key=gains.__getitem__, reverse=True)
         del due_peaks[SHAKING_PEAK_COUNT_MAX:]
         if not due_peaks:
-            deadlines = (peak.arrival_time + DETECTOR_TIMEOUT_S for peak in peaks if peak.is_strong)
+            waiting = (peak for peak in peaks if peak.is_strong or peak in patches)
+            deadlines = (peak.arrival_time + DETECTOR_TIMEOUT_S for peak in waiting)
             return ShakingReview(next_time=min((time for time in deadlines if time > now), default=math.inf))
         levels, interval_s = tuple(peak.level for peak in due_peaks), _INTERVAL_S
         if gains[due_peaks[0]] is Gain.WIDENS:
