@@ -170,3 +170,27 @@ Two M6.5 among 3,000 nodes at the city's density, before the gain of 0.5. The ba
 
 The committee's growth is shaking reports, relay requests and their acknowledgements. Earlier figures included an artifact: an associator that started under 30 s ago polls all its cells,
 which was a quarter of its peak. The benchmark now waits 33 s. A search for peaks still takes about 1 ms, but reaches that cost 0.3 to 0.6 s earlier in a quake.
+
+## A refit on all neighborhoods gained nothing
+
+The commit "Refit the forecast on all neighborhoods, without the dense gain" records every district's neighborhoods, and gives the networks the site count instead of the gain of 0.5. The next commit removes it.
+It was fitted on rounds 31 to 60, which is half of the small networks' cases, and judged on the recordings of test rounds 300 to 310.
+
+| | Cost in training; test, s | City, test: M6+ p50 / p99 (11) | M3.5 to M5: needless (21) | Real: late (30) |
+|---|---|---|--:|--:|
+| The earlier weights with the gain | 2.158; 1.85 | 0.90 / 1.45 | 8.0% | 2.0% |
+| The refit | 2.161; 1.99 | 0.90 / 1.45 | 8.1% | 9.1% |
+
+So the gain is about what a fit finds, and these features hold no more. Other changes were tried on the city's 330 training recordings, in which M3.5 to M5 has 5.3% needless and 2.2% late alarms:
+
+| Change | Needless | Late | Other cost |
+|---|--:|--:|---|
+| No forecast from the first picks | 2.6% | 3.9% | M6+ takes 2.00 / 4.00 s instead of 0.90 / 1.40 s |
+| Measured levels above the alarm's count 0.7 | 5.0% | 3.0% | |
+| The forecast falls to 0.7 between 1 and 2 s after the first P wave | 5.0% | 2.2% | M6+ p99 1.50 s. Real records' needless alarms fall from 3.1 to 2.1%. |
+| Both, to 0.5 | 4.7% | 3.2% | M6+ p99 1.50 s, and real records' 4.75 instead of 2.5 s |
+
+None was adopted. The quakes with many needless alarms have a median intensity of 3.1 to 3.9, just below the threshold, and sites scatter by more than the distance to intensity III.
+
+**Run 4's slowest decision was not slow.** Its M7 outside the network alarmed after 3.76 s. For 3 s, that rupture is a nucleation of 0.01 m/s² at the first 100 nodes, which the detector estimates as M3.2 to M3.9. Their median level
+is still 0.01 m/s² at 3.25 s and 0.44 m/s² at 3.5 s, and a replay alarms half of the city at 3.60 s. An earlier alarm would also sound for every M3.

@@ -135,12 +135,12 @@ def test_shaking_needs_two_associators(sender_count, is_alarmed):
     assert (measure_alarmed_share(cluster) > 0.5) == is_alarmed
 
 
-def schedule_patch(cluster, time_s):
-    """All nodes feel a wave. Return four adjacent ones whose shaking is strong 4 s after their picks."""
+def schedule_patch(cluster, time_s, is_quake):
+    """Return four adjacent nodes whose shaking is strong 4 s after their picks. All nodes feel a quake."""
     stations = cluster.roster.stations
     offsets = np.hypot(stations.latitude - stations.latitude[0], stations.longitude - stations.longitude[0])
     patch = list({stations.site_index[node]: node for node in offsets.argsort().tolist()}.values())[:4]
-    for node in cluster.nodes:
+    for node in cluster.nodes if is_quake else patch:
         arrival_s = time_s + 0.001 * node
         outputs = [PickerOutput(arrival_s + 0.05, Trigger(arrival_s, 0.1, 0.8, 14.0, PhaseHint.S))]
         # A dense cell omits the update at 4 s unless it is urgent, which its level alone does not make it.
@@ -151,16 +151,25 @@ def schedule_patch(cluster, time_s):
     return patch
 
 
-@pytest.mark.parametrize(("delay_s", "is_alarmed"), [(2, True), (12, False)])
-def test_patch_of_strong_shaking_widens_only_an_event_whose_waves_pass(monkeypatch, delay_s, is_alarmed):
+UNEXPLAINED_PATCH = pytest.mark.xfail(
+    reason="a patch of an undetected quake resembles thunder", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "is_quake"),
+    [(2, True), (12, False), pytest.param(12, True, marks=UNEXPLAINED_PATCH)],
+    ids=["soft ground", "bus after the waves", "undetected aftershock"],
+)
+def test_patch_of_strong_shaking_alarms_only_in_a_quake(monkeypatch, delay_s, is_quake):
     edit_detections(monkeypatch, lambda detections, time_s: detections if time_s < FIRST_P_S + 1.5 else [])
     cluster = build_cluster(replace(SMALL_QUAKE, magnitude=2.2, depth_km=14.0), duration_s=40, node_count=210)
     cluster.start_sensors()
-    patch = schedule_patch(cluster, FIRST_P_S + delay_s)
+    patch = schedule_patch(cluster, FIRST_P_S + delay_s, is_quake)
     cluster.run_until(FIRST_P_S + delay_s + 4)
     assert (len(cluster.get_event_ids()), measure_alarmed_share(cluster)) == (1, 0)
     cluster.run_for(1)
-    assert measure_alarmed_share(cluster, patch) == is_alarmed
+    assert measure_alarmed_share(cluster, patch) == is_quake
 
 
 def count_level_reports(cluster, node, time_s):
