@@ -381,3 +381,8 @@ with 5,900 to 16,500 after the S wave, and failed three times. Its first and thi
 1,536 nodes beside one another. So: do all pages stay warned when gateways die across machines, does the catalog keep up with twelve large quakes, and do the alarms of small patches hold, without slowing the large quakes'?
 
 A rehearsal at a tenth of the size comes first, on 112 cores, with the city's load per core: 3,800 nodes on 64, and 262,500 subscribers on 8 gateway cores. The whole city then needs run 4's 928 cores, since fewer were saturated.
+
+The rehearsal (`76b2c65`, seed 9401) passed every check: p50 1.65 s and p99 2.81 s, of which delivery was 0.51 and 1.48 s, and 0.64% were alarmed after the S wave or never. It cost 33 core-hours.
+
+A further question is why `disaster` fails on 3,800 real nodes. The same seed's main shock passes in virtual time, which points to waits for a core. One machine cannot give 3,800 nodes enough cores to tell, so it runs
+at 30 nodes a core, on 132 cores, with two real power losses. Only if that passes does the whole city's `disaster` have a question left.
