@@ -17,9 +17,8 @@ from benchmarks.decision.noise import Source, generate_noise
 from benchmarks.decision.waveforms import pick_source
 from benchmarks.detection.common import FIRST_SEED, build_city, compute_alarmed_share, map_seeds
 from benchmarks.detection.waveform_picks import sort_picks
-from quakemesh.replay.engine import Replay
+from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.classification import decision_rule
-from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME
 from quakemesh.simulation.pick_generator.noise import generate_background
@@ -56,25 +55,23 @@ def generate_picks(family, city, seed):
     return sort_picks(pick for source in sources for pick in pick_source(rng, city, source, "test"))
 
 
-def run_case(family, node_count, layout, duration_s, evidence_margin, seed):
+def run_case(family, node_count, layout, duration_s, log_odds_gain, seed):
     city, margin = build_city(node_count, layout, seed), -math.inf
     stations, compute_log_odds = StationTable.from_stations(city.stations), decision_rule.compute_log_odds
 
     def record_margin(context):
         nonlocal margin
-        result = compute_log_odds(context)
+        log_odds, noise_class = compute_log_odds(context)
         site_count, age_s = context.sites.live_site_count, context.threshold_age_s
         threshold = decision_rule.compute_threshold(site_count, age_s, context.picks.has_amplitude_updates)
-        margin = max(margin, result[0] - threshold)
-        return result
+        margin = max(margin, log_odds - threshold)
+        return log_odds + log_odds_gain, noise_class
 
     picks = [
         item for item in generate_picks(family, city, seed) if item.received_time < EVENT_TIME + duration_s
     ]
     with patch.object(decision_rule, "compute_log_odds", record_margin):
-        alerts = list(
-            Replay(stations, DetectorSettings(evidence_margin=evidence_margin)).process_picks(picks)
-        )
+        alerts = list(replay_picks(stations, picks))
     return Outcome(margin, compute_alarmed_share(stations, alerts) if alerts else None)
 
 
@@ -107,18 +104,18 @@ def main(
     nodes: int = 38_000,
     layout: str = "citywide",
     duration_s: float = math.inf,
-    evidence_margin: float = 0.0,
+    log_odds_gain: float = 0.0,
     first_seed: int = FIRST_SEED,
     seeds: int = 100,
     workers: int = 2,
 ):
     """`families` are keys of `YEARLY_COUNTS`. `duration_s` ends each case early, to save CPU time.
 
-    A negative `evidence_margin` makes the hardest cases alert, and so shows whether such alerts would sound.
+    A positive `log_odds_gain` makes the hardest cases alert, and so shows whether such alerts would sound.
     """
     margins = (f"margin {margin}" for margin in MARGINS)
     rates = "alerts: a year", "alarms: a year", "alarmed share by seed"
     print("noise", "cases a year", "replayed", *margins, "highest", *rates, sep=" | ")
     for family in families:
-        arguments = family, nodes, layout, duration_s, evidence_margin
+        arguments = family, nodes, layout, duration_s, log_odds_gain
         print_outcomes(family, map_seeds(run_case, arguments, first_seed, seeds, workers))
