@@ -164,6 +164,25 @@ packets were spread over two cores that fell idle. Each then needs an interrupt,
 Nothing reads after a write, and an acknowledgement wakes no event loop. A chained gateway on a shared core begins to write 22 to 55 ms after a version is signed. Of that, verifying takes 0.4 to 0.9 ms of CPU time and ranking 600 batches 4 to 7 ms,
 for each of the four gateways. The ranking's profile is flat, and it was left.
 
+### What surrounds the write
+
+In the whole city, the gateways spent twice as long in user space as in the kernel. A trace of the benchmark's passes gave the writes 67 to 75% of the CPU time, ranking 3 to 6% and the pacer 4 to 6%, which seldom waited.
+Encrypting takes 1.6 µs for a warm session and 5.6 µs for a cold one, so most of it is cache misses. Each figure below is the CPU time of a whole pass, side by side in real gateways, for eight quakes of 7,000 writes each.
+
+| µs a write | Unchanged | Changed | Verdict |
+|---|--:|--:|---|
+| One loop over the sessions, with no transport or bound method between | 25.5 | 23.2 | **Kept.** The earlier trials kept those objects. |
+| That, with the private `_sslobj` | 25.5 | 23.1 | No further gain |
+| That, and batches of 128 | 25.5 | 22.7 | 2% is not worth doubling the pacer's smallest window. |
+| Batches of 256 | 26.0 | 24.0 | Likewise |
+| 256 writes for each turn of the event loop | 26.0 | 25.6 | No gain |
+
+Backups are 630 of a gateway's 800 batches in the city. Ranking them after the first streams' alarms shortened the CPU time from a version's arrival to its first write from about 6.0 ms to 4.5, which four gateways on a core pay in turn.
+An echo from a partner that is up no longer recomputes the partners' state, and the loop takes a turn after each batch that alarms no first stream. Neither was measured by itself.
+
+The order has little left. In virtual time, with nine quakes in cities of 6,000 nodes and 20 µs a write, the order of S arrival gave p50 / p99 0.315 / 0.660 s. Ranking last the areas with few new alarms and over 1.5 s to spare gave 0.303 / 0.662.
+The best order gave 0.291 / 0.658, and alarmed four pages after their S wave. Neither was kept. The median is half of a pass.
+
 ### Against cc72024 and nats-server
 
 Alternating runs on an otherwise idle AMD EPYC virtual machine, with the command of journal/details/speed.md: 9,000 TLS subscribers, one server core,

@@ -57,7 +57,27 @@ A review (by a model) found that the window collapsed to one batch if round trip
 **Wrong guess:** that a short burst of loss was harmless. The model has no retransmitted packets. On real sockets they probably fill the queue themselves, unpaced, and the pass does not recover. Every design that tests the path by losing packets
 missed alarms, so the floor is low. The tunnel carries at most 15,000 writes a second, and the floor is 10,900: in a slow minute, even that was too high. The later rows ran on a busier machine than the first, which was not repeated.
 
-Delay alone cannot tell the two causes apart. The next attempt should count retransmissions against the window, so that a path can be probed upward safely, and add them to the model.
+## A common pause tells the two causes apart
+
+Only the gateways' own queue drains when they stop writing. One worker's pause shows nothing, since the others keep the queue, so they pause at the same wall-clock times: 25 ms in every 200.
+A worker takes part if it has been above its target for 50 ms and its first streams would take over 1 s. If the pause shortens the round trip by less than 5 ms, that becomes its estimate, until a shorter one is seen. No packet has to be lost for this.
+
+| Model | Fast path, 8 to 200 ms more: s for a pass of 0.27 | 45,000 packets/s, no added delay: s lost | 15,000 packets/s at 15 ms: packets lost |
+|---|--:|--:|--:|
+| The floor alone | 0.44-3.01 | 0.01 | 6% |
+| Pauses | 0.44-1.29 | 0.01 | **25%**: the emptied window started again with a burst |
+| The earlier rate is held for two round trips after a pause | 0.44-1.30 | **0.06** | 11% |
+| Only slow workers pause, and each keeps its phase (chosen) | 0.44-1.12 | 0.01 | 9% |
+
+It costs a link of 25,000 packets/s up to 0.1 s of 1.3. At 12,000 and 40 ms, the loss rose from 31 to 43%. With a link of 45,000 and 12 to 40 ms more, a pass of 0.73 s takes 0.9 to 1.1 s instead of 0.8 to 3.0.
+With 200 ms more, that link still loses up to 25%, since silence doubles the window.
+
+**No real path with added delay was run,** because the kernel had no `netem`. Real slow links show no harm (16,400 pages, one quake each):
+
+| p99, s; missed alarms | 75 Mbit/s | 40 | 25 | 25, with a queue of 200 ms | 20, which is below the floor |
+|---|--:|--:|--:|--:|--:|
+| The floor alone | 0.94 | 1.10 | 1.73 | 2.79 | 5.31; 89 |
+| With pauses | 0.74 | 1.17 | 1.86 | 2.49 | 5.41; 84 |
 
 ## The gain
 
@@ -81,5 +101,5 @@ The tunnel's 2.1 s are the core's own time for one write and one acknowledgement
 
 ## Limits
 
-A policer that drops without queueing gives no signal, and a proxy acknowledges for the subscribers. Both need `writes_per_s_max`. Round trips that grow by 12 ms or more at the quake can slow the first streams to 3 s on a fast path.
+A policer that drops without queueing gives no signal, and a proxy acknowledges for the subscribers. Both need `writes_per_s_max`. Gateways that share a link need clocks within a few milliseconds for their pauses.
 While handshakes saturate a worker, it measures a round trip that is up to 25 ms too long, and allows a longer queue. That ends within 8 s of the last handshake.

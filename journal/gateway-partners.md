@@ -32,22 +32,33 @@ In the next rehearsal, with the delayed reconnection and a third core for each h
 It has costs. A page whose first stream alone fails has a backup's priority for up to 30 s, and can say "Connecting" meanwhile.
 One whose first stream is broken without its knowledge is served in the reversed order.
 
-**Open: full gateways.** In a rehearsal, 4 of 31 gateways died for 8 s, and a domain died 50 s later. Then 2,050 of the first four's pages were alarmed 3 to 28 s late, and up to 1,300 not at all. The choice never puts both streams into one domain.
-The probable cause is that the 27 survivors had room for 529,000 streams, at 20,000 descriptors each, and were asked for 527,000. A refused page waits up to 8 s between attempts, and tries its restarted, empty gateway last, so it still had one stream.
-After the second fault, the rest were full, and late pages came back at only 30 a second. No refusal was counted. A full gateway should drop a backup for a page that has no stream.
+## Full gateways, and stale labels
 
-## The resulting rules
+In a rehearsal, 4 of 31 gateways died for 8 s, and a domain died 50 s later. Then 2,050 of the first four's pages were alarmed 3 to 28 s late, and up to 1,300 not at all. The guess was that the survivors were full, but no refusal had been counted.
 
-| When | A page |
-|---|---|
-| It opens, from any of the URLs | Holds a random gateway, and one of its *partners*: about three in each other domain, scattered over its list. No balancer is needed. |
-| A stream fails | Tries another gateway after 5 to 30 s, so that no burst of handshakes delays an alarm, or within 0.5 s if it has no other stream. That is outside the other stream's domain, and in a third domain if there is one. |
-| Its gateway cannot warn | Asks the others, at intervals that grow from about 4 s to a minute, and moves to one that can. |
-| About every 10 minutes | Returns to the gateways that it ranks highest, which refills one that was down. |
+A scratch program repeated that with 31 real gateways, 3,720 simulated pages and 15% spare room, and counted. It issued a small quake with the first fault, and a large and a small one with the second. Each column is one run.
 
-A gateway holds a stream to each one whose backups it has, or without `gateway_url` to every listed one. Such a partner is down while it does not answer, cannot warn although this gateway can, or has not
-repeated a live version within 0.3 s. The backups of its pages are then served as first streams. `/health` has `down_partners`.
-Leave each gateway room for a dead domain's share of the streams: a third more with four domains.
+| Second fault | A domain: before | After | Six consecutive gateways: before | After |
+|---|--:|--:|--:|--:|
+| Refusals before it; until 36 s after it | 2,126; 9,192 | 1,083; 4,435 | 2,314; 8,022 | 1,063; 2,987 |
+| Pages with one stream before it | 13 | 11 | 18 | 29 |
+| Pages without a stream 0.7 s after it | 0 | 0 | 27 | 3 |
+| The last alarm of the large quake, s | 0.2 | 0.2 | **7.0** | 0.5 |
+| Pages that never got a live version of a small quake | **57** | 0 | **18** | 0 |
+
+The guess explains the late alarms, though for far fewer pages than in the rehearsal, whose handshakes also saturated the cores. Even the opening had 300 refusals, because the domain of seven gateways gets as many backups as those of eight.
+**It does not explain the pages without a warning,** which all kept a stream in the first column. A backup names its page's first gateway, and corrects that label only 30 to 90 s after the first stream has moved. If the new gateway died meanwhile, nobody promoted the backup.
+It then got only versions that sound, and the page put its reconnection off for up to 30 s, which is an alert's lifetime.
+
+| Change | Why | Rejected |
+|---|---|---|
+| Every backup gets an event's first version within 15 s | It holds whatever the label says, and also for a first stream that is broken unnoticed. It only advances a heartbeat. | Correcting the label at once costs a handshake for each move, which a full gateway refuses. |
+| A request says whether it is `spare`. For one that is not, a full gateway closes a backup, but none whose partner is down. | Every page can have one stream while there is room for one each. | A reserve of 5% is used up by a second domain (calculated). Evicting for every first stream would take backups from some pages to give others a second stream. |
+| A page that has a stream backs off to 120 s, not 8 | After a domain's death, the city's 570,000 refused streams would ask for 130,000 handshakes a second, of about 48,000 (calculated). | |
+| Every third attempt goes to the preferred gateway | The preferences are balanced, so a restarted gateway has room for exactly those pages. | |
+
+Simulated pages had closed a lost socket only when they reconnected. They now do so at once, which takes 45 µs, or 43 without freeing the TLS session. Handling all losses in a row delayed the receipts of the process's other pages:
+with a domain killed, the benchmark's p99 was 1.54 to 2.41 s (three runs), against 1.07 s with late closes (one, on a quieter machine). Closes now take turns with reads.
 
 ## Opening the streams
 

@@ -23,6 +23,10 @@ Only changed pages are written.
 The refresh downloaded the whole shard every minute, which a study (by a model) put at 48 CPU seconds of the catalog for two copies of the city. It now reads a log of changes, in the
 database because several catalog processes can write. Its cursor has a random token, since a restored database reuses the numbers. The gain has not been measured at that size.
 
+That refresh came once a minute, and not while the agreements were renewed, so a page said "Notifications are on" a minute early. A sender now also fetches the changes when an alert is live, after it has queued the alarms that it knows, and
+sends the alarm to those that it finds. The interval is 5 s, and matters only if the catalog is unavailable at the quake. Long polling would wake all of the city's senders for each registration, and delaying the page's answer by the interval would
+only narrow the race. The catalog's load, about 50 requests a second for 248 senders and 250 during an alert, is calculated, not measured.
+
 With `is_shared`, 4,096 ranges of IDs go to gateways by rendezvous hashing. Dealing them out in turn would be more even, but adding one gateway would then move both copies of most ranges.
 
 ## Measurements

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from quakemesh.gateway import pacing
+from quakemesh.gateway import pacing, round_trip
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Subscriber
 from quakemesh.gateway.fanout import Fanout
 from quakemesh.gateway.pacing import SAMPLE_SIZE, Pacer
@@ -26,6 +26,10 @@ class Link:
         self.draw_extra_delay_s = lambda: 0.0
         self.ack_times, self.random = [], random.Random(1)
         monkeypatch.setattr(pacing, "is_acknowledged", lambda index: self.ack_times[index] <= self.now)
+        self.count_retransmissions = lambda: 0
+        monkeypatch.setattr(
+            round_trip, "read_segment_counts", lambda: (len(self.ack_times), self.count_retransmissions())
+        )
 
     def draw_round_trip_s(self):
         return self.round_trip_s + self.random.uniform(0, 0.2) * (self.random.random() < self.slow_share)
@@ -40,7 +44,7 @@ class Link:
         )
         return len(self.ack_times) - 1
 
-    def run_pass(self, worker_count=4, writes_per_s_max=math.inf):
+    def run_pass(self, worker_count=4, writes_per_s_max=math.inf, stream_count=STREAM_COUNT):
         """Return the time at which the last packet leaves the link. The workers have seen only heartbeats."""
         pacers = [Pacer(writes_per_s_max) for _ in range(worker_count)]
         for pacer in 10 * pacers:
@@ -48,7 +52,7 @@ class Link:
         turns = [(0.0, index, WRITE_COUNT) for index in range(worker_count)]
         while turns:
             self.now, index, remaining_count = turns.pop(0)
-            if not (delay_s := pacers[index].compute_delay_s(STREAM_COUNT, self.now)):
+            if not (delay_s := pacers[index].compute_delay_s(stream_count, self.now)):
                 descriptors = [self.send_packet() for _ in range(BATCH_SIZE)]
                 pacers[index].add_writes(descriptors, self.now)
                 delay_s, remaining_count = BATCH_SIZE / WORKER_RATE, remaining_count - BATCH_SIZE
@@ -71,6 +75,21 @@ def test_delay_that_begins_with_the_quake_is_not_taken_for_a_queue(monkeypatch, 
     link = Link(monkeypatch, 10 * WORKER_RATE, round_trip_s)
     link.draw_extra_delay_s = lambda: link.random.uniform(*delays_s)
     assert link.run_pass(worker_count=1) < 0.9 + 2.5 * delays_s[0]
+
+
+@pytest.mark.parametrize("stream_count", [WRITE_COUNT, 12_000])
+@pytest.mark.parametrize("delay_s", [0.015, 0.04, 0.1])
+def test_smaller_worker_on_a_short_path_recovers_from_such_a_delay(monkeypatch, stream_count, delay_s):
+    link = Link(monkeypatch, 10 * WORKER_RATE, 0.001)
+    link.draw_extra_delay_s = lambda: delay_s
+    assert link.run_pass(worker_count=1, stream_count=stream_count) < 0.9 + 4 * delay_s
+
+
+def test_delay_is_taken_for_a_queue_while_the_host_retransmits(monkeypatch):
+    link = Link(monkeypatch, 10 * WORKER_RATE, 0.002)
+    link.draw_extra_delay_s = lambda: 0.04
+    link.count_retransmissions = lambda: len(link.ack_times) // 10
+    assert 2.5 < link.run_pass(worker_count=1) < 3.1
 
 
 @pytest.mark.parametrize("round_trip_s", [0.002, 0.02])

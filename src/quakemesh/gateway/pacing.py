@@ -99,6 +99,7 @@ class Pacer:
         """
         while True:
             self._estimator.wall_offset_s = time.time() - time.monotonic()
+            self._estimator.check_losses(time.monotonic())
             self._next_writes = asyncio.get_running_loop().create_future()
             start_time, descriptors = await self._next_writes
             end_time = start_time + _STALL_TIMEOUT_S
@@ -117,11 +118,8 @@ class Pacer:
             return 0.0
         self._stream_count, estimator = max(_STREAM_COUNT_MIN, stream_count), self._estimator
         if is_pausing := estimator.is_in_pause_slot(now):
-            rate = (
-                self._held_rate
-                if now < self._hold_end_time
-                else self._compute_window(now) / estimator.target_s
-            )
+            rate = self._compute_window(now) / max(estimator.target_s, estimator.latest_s)
+            rate = self._held_rate if now < self._hold_end_time else rate
             if is_pausing := estimator.join_pause(rate < self._stream_count / _SLOW_PASS_DURATION_S, now):
                 self._hold_rate(rate, now)
         is_blocked = self._is_blocked(now)
