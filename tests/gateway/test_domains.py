@@ -7,6 +7,7 @@ import random
 import time
 
 import aiohttp
+import psutil
 import pytest
 
 from quakemesh.errors import InputError
@@ -321,3 +322,13 @@ async def test_simulated_pages_leave_drained_and_stopped_gateways(
     await wait_until(lambda: list_ports() == {north.config.port, south.config.port})
     south.publish(network.issue_alert())
     await wait_until(lambda: list_ports() and len(alarmed) == page_count)
+
+
+async def test_probe_of_a_simulated_page_holds_no_socket_while_it_waits_for_its_turn(monkeypatch, exit_stack):
+    monkeypatch.setattr(page_streams, "_CONCURRENT_CONNECT_COUNT", 0)
+    streams, gateway = page_streams.PageStreams(uses_tls=False), Gateway(("127.0.0.1", find_free_port()))
+    descriptor_count = psutil.Process().num_fds()
+    for _ in range(100):
+        exit_stack.push_async_callback(cancel_task, asyncio.create_task(streams._probe_gateway(gateway)))
+    await asyncio.sleep(0)
+    assert psutil.Process().num_fds() < descriptor_count + 50

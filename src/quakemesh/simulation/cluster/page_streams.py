@@ -187,9 +187,10 @@ class PageStreams:
             stream.leave_delay_s = min(2 * stream.leave_delay_s, _PROBE_DELAY_S_MAX)
 
     async def _probe_gateway(self, gateway: Gateway) -> bool:
-        connection = PageConnection(self._tls_context, self._reads, lambda _data, _time: None)
-        with contextlib.suppress(OSError), contextlib.closing(connection):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
             async with self._connect_limits[1], asyncio.timeout(_PROBE_DELAY_S_MIN):
+                connection = PageConnection(self._tls_context, self._reads, lambda _data, _time: None)
+                stack.callback(connection.close)
                 request = _build_request("HEAD", "/settings.json", gateway)
                 return b"\r\nNetwork-Time:" in await connection.send_request(gateway.address, request)
         return False
