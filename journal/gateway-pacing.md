@@ -67,17 +67,24 @@ A worker takes part if it has been above its target for 50 ms and its first stre
 | The floor alone | 0.44-3.01 | 0.01 | 6% |
 | Pauses | 0.44-1.29 | 0.01 | **25%**: the emptied window started again with a burst |
 | The earlier rate is held for two round trips after a pause | 0.44-1.30 | **0.06** | 11% |
-| Only slow workers pause, and each keeps its phase (chosen) | 0.44-1.12 | 0.01 | 9% |
+| Only slow workers pause, and each keeps its phase | 0.44-1.12 | 0.01 | 9% |
+| The rate is the window over the measured round trip, not over the target (chosen) | 0.44-1.28 | 0.01 | 8% |
 
-It costs a link of 25,000 packets/s up to 0.1 s of 1.3. At 12,000 and 40 ms, the loss rose from 31 to 43%. With a link of 45,000 and 12 to 40 ms more, a pass of 0.73 s takes 0.9 to 1.1 s instead of 0.8 to 3.0.
-With 200 ms more, that link still loses up to 25%, since silence doubles the window.
+It costs a link of 25,000 packets/s up to 0.12 s of 1.3. At 12,000, just above the floor, the loss rose from 0 to 8% at 1 ms, and from 31 to 55% at 40 ms. With a link of 45,000 and 12 to 40 ms more, a pass of 0.73 s takes 0.95 to 1.2 s instead of 0.8 to 3.0.
+With 200 ms more, that link still loses up to 28%, since silence doubles the window.
 
-**No real path with added delay was run,** because the kernel had no `netem`. Real slow links show no harm (16,400 pages, one quake each):
+**The model misled twice.** Real sockets were run with 16,400 pages, and a scratch program that delays the acknowledgements in a TUN device. The fourth row's design gained nothing there: the smallest window, divided by the target, never counted as slow on a worker of that size.
+With the fifth, an overloaded link missed alarms, probably because retransmissions kept its queue full during the pauses. A worker now discards what the pauses have shown, and makes none for 3 s, whenever its host retransmits over 5% of its segments.
 
-| p99, s; missed alarms | 75 Mbit/s | 40 | 25 | 25, with a queue of 200 ms | 20, which is below the floor |
-|---|--:|--:|--:|--:|--:|
-| The floor alone | 0.94 | 1.10 | 1.73 | 2.79 | 5.31; 89 |
-| With pauses | 0.74 | 1.17 | 1.86 | 2.49 | 5.41; 84 |
+| p99, s; missed alarms (one quake a value) | No added delay | 15 ms more | 40 | 100 | 25 Mbit/s | That, with a queue of 200 ms | 20 Mbit/s, about the floor |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The floor alone | 0.45 | 1.05 | 2.22 | 2.20 | 1.73 | 2.79 | 5.31; 89 |
+| The fourth row | 0.45 | 1.05 | 2.24 | 2.23 | 1.86 | 2.49 | 5.41; 84 |
+| The fifth | 0.44 | 0.79 | 0.90 | 1.02 | 1.69 | **5.21; 12** | **over 12; 208** |
+| That, unless the host retransmits (chosen) | 0.43 | 0.80 | 0.89 | 1.13 | **3.44** | 1.67, 2.92 | 4.93; 37 |
+
+These pages should have 75 Mbit/s. A variant that checked the losses slightly differently gave 1.85 s at 25 Mbit/s, so the 3.44 s may be chance. The model counts no retransmissions, so its losses omit that check.
+Subscribers without power cause retransmissions too. If over 5% lose it while round trips grow, the floor of 3 s applies as before.
 
 ## The gain
 
