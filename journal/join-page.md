@@ -27,7 +27,16 @@ The alternatives in this table were reasoned about, not built.
 - A comma-separated file that a spreadsheet splits at semicolons turns `a;=1+1` into a formula, although no cell starts with `=`. The intake inserts a space.
 - `approve --all` approves the list that it showed, not the one that exists after the confirmation.
 
-## Not solved
+## The loss of the server's disk
 
-Applications since the last backup exist only on the server's disk. A roster can carry members, but must not carry contacts. Resubmission from the browser's
-storage would recover a few, and undo `erase`.
+Applications since the last backup existed only on that disk. A confirmed one needs a second copy somewhere.
+
+| Where | Verdict |
+|---|---|
+| The roster | It must not carry contacts. Even encrypted, strangers could add 10 MB to what every node downloads, and `erase` could not recall it. |
+| The applicant's browser | Resubmission would recover only those who return, and undo `erase`. |
+| The catalog's database | It is on the same disk by default. |
+| One file each in `copy_directory`, which `[join]` requires | Built. The page confirms after both writes, and the registrar restores the missing applications at its start. |
+
+The directory is never created, because it is missing when its disk is not mounted. The registrar only warns if it is on the registry's file system, since it cannot tell which
+file systems share a disk. Decisions are not copied: an application that was rejected since the backup is pending again.

@@ -46,6 +46,10 @@ revoked counts for nothing. To exploit the short prefix, an attacker would have 
 
 The present owner of an index may still vote in its place, because the mesh addresses members by index, and a committee must not fall silent after a restore. All votes of a certificate must verify in one of the two ways, so no key counts twice.
 
-**Remaining:** An emergency epoch has no appointment, so a subscriber still cannot verify a past emergency alert with such a voter. Neither can it verify those of a recovery that an earlier release made. The catalog verifies both.
+**Sixth follow-up:** An emergency epoch has no appointment, so a subscriber could not verify a past emergency alert with such a voter. But any members can form one, so a voter's index grants nothing there. The key directory
+now does list the former indexes. An emergency certificate that fails is verified once more, with each recovered member at its former index and at no other, and with its revocation moved along. A link proof is
+still verified under the present indexes.
+
+**Remaining:** That needs three voters, because with fewer, their indexes show that they are the regular majority. Only a member's latest former index counts, and a recovery that an earlier release made has recorded none.
 
 **Test:** `test_records_of_an_index_do_not_pass_to_another_key`, the tests of a recovered member beside it, and `tests/protocol/test_epoch_keys.py`.
