@@ -206,6 +206,9 @@ def test_erased_contacts_leave_the_registry_file(organizer):
         node_ids = list(map(registry.applications.add_submission, submissions))
     organizer.run_command("reject", *node_ids[::3])
     organizer.run_command("approve", node_ids[0])
+    with pytest.raises(InputError, match="copy_directory"):
+        organizer.run_command("erase", *node_ids[::2])
+    enable_join_page(organizer.network)
     organizer.run_command("erase", *node_ids[::2])
     assert node_ids[0] in organizer.run_command("list")
     content = organizer.network.registry_file.read_bytes()

@@ -27,8 +27,13 @@ def save_copy(directory: Path, application: Application) -> None:
 
 def delete_copies(network: Network, node_ids: Iterable[str]) -> None:
     """Call it before the registry's commit. A copy that remained would be restored."""
-    if (config := network.settings.join) is None or not (node_ids := list(node_ids)):
+    if not (node_ids := list(node_ids)):
         return
+    if (config := network.settings.join) is None:
+        raise InputError(
+            "network.toml has no [join] table, whose copy_directory holds copies of the applications; "
+            "add it again, with is_open = false. Nothing was deleted."
+        )
     with report_file_errors(config.copy_directory):
         for node_id in node_ids:
             _get_path(config.copy_directory, node_id).unlink(missing_ok=True)
