@@ -58,6 +58,48 @@ mean errors, in units of intensity, against each cell's true median. *Dense* is 
 
 A failure is listed after about 5 s. A large rupture keeps growing, so its map is too low at first. In the sparse network, up to 27% of the cells that had lost every site were over a unit too low.
 
+## Working sites that were listed as silent
+
+The table above precedes two repairs. Late updates went unacknowledged to two aggregators, and with 40% of the sites failing, both die in 16% of the cells. And the picker drops its tracker when the shaking ends,
+without a last update. The variants had 300 dense nodes and four quakes (seeds 1 to 4).
+
+| The updates at 3, 6, 12 and 24 s | Working nodes ever listed, of 706, with random failures | Of 673, if the strongest fail |
+|---|--:|--:|
+| As before | 91 | 86 |
+| To all three aggregators | 38 | 50 |
+| Acknowledged by all three, so that the route fails over | 22 | 25 |
+
+An acknowledgement from only one aggregator saved no datagrams in the two quakes for which it ran. Of the 13 that were left in an M5.5, 11 had stopped after an update that already showed the decay.
+A record now ends once its shaking is under 0.5 m/s² and 70% of its peak. A site that fails after that is no longer listed.
+
+The update at 3 s competes with the alarm, so it only goes to all three. The later ones are acknowledged. Both apply from a peak of 0.1 m/s² on. With both repairs, on four fresh quakes for each row (seeds 11 to 14):
+
+| Network; sites that fail | Working nodes | Ever listed: before; after | At the end | Failed nodes listed, both times |
+|---|--:|--:|--:|--:|
+| Dense; none | 1,193 | 22; 15 | 14; 8 | |
+| Dense; 40% at random | 716 | 78; 12 | 17; 5 | 476 of 484 |
+| Dense; the 40% that shake most | 668 | 81; 12 | 25; 6 | 527 of 532 |
+| 300 nodes in 1,400 km²; 40% at random | 716 | 28; 15 | 14; 4 | 407 of 411 |
+
+**The cost** is 7.5% more datagrams over a minute with one quake and no failure (10% if the update at 3 s is acknowledged too). With failures there are no more than before. The alarm's time was not measured.
+Most runs without damage have a few Wi-Fi dropouts, and the nodes that are still listed were not traced.
+
+## A floor for the cells that lost every site: not kept
+
+The bias of those cells, 10 s after the median S wave, for 100 nodes in 1,400 km². Each entry is the range of four quakes.
+
+| Such a cell is at least | The strongest 40% fail | 40% fail at random |
+|---|--:|--:|
+| No floor | -1.8 to -0.8 | -0.1 to 0.0 |
+| The forecast times the survivors' third quartile of residuals | -1.3 to -0.7 | +0.4 to +0.7 |
+| The same with the 90th percentile | -1.0 to -0.5 | +0.8 to +1.1 |
+| The survivors' 90th percentile of peaks | -1.2 to -0.7 | +1.1 to +1.8 |
+| The source's forecast | -1.3 to -0.8 | -0.1 to 0.0 |
+| No floor, on four fresh quakes | -1.8 to -0.7 | -0.5 to +0.1 |
+| The source's forecast, on those | -1.1 to +1.3 | **-0.2 to +1.9** |
+
+Each floor moves the error to the other case, since the reports do not show why a site failed. The forecast looked free only because it was too low in the first four quakes.
+
 ## ShakeMap
 
 One station for each site would publish the homes, so each measured cell is one. `StationList.loadFromFiles` returned all 701 stations of a test map, with the PGA within 0.05%. `Origin.fromFile` read `event.xml`, with

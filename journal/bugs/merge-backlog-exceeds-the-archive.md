@@ -59,10 +59,27 @@ If the leader fails, its successor reads from the beginning. A group with a canc
 Batches do not help beyond 4,096 quakes. To find a duplicate, the committee needs the onsets of both sides' IDs, and a receiver needs its own version to derive the linked one. Nobody on the majority's side knows which of its IDs have
 duplicates, so no order of eviction keeps the right ones. The state is linear in the number of quakes, and every bounded table fails the expected failure's test, which sets the capacity below the backlog.
 
-| Larger store, none of them built | Why not |
+| Larger store, on paper | Why not |
 |---|---|
 | Four times the capacity in memory | 20 MB on every node, since the archive also fills in a healthy network. |
 | A temporary SQLite database, which spills to disk by itself | The event table evicts when an alert arrives, so the warning would wait for the storage card. |
 | Evicted certificates written by the runtime, and read back on request | Reader, server and merger would all become asynchronous. The record of reported IDs in every receiver, a browser included, would have to be unbounded too. |
 
 The catalog has the unbounded store, and links any number.
+
+## A store on disk: built, and not kept
+
+The archive moved each evicted record to a temporary SQLite file. It kept the highest stored ID and onset in memory, so that a live alert never read the file. The table of links was enlarged. A member restored its record of a delivery from the
+archived entry before it delivered a link. With 400 duplicated quakes on 22 members, and both capacities scaled down to 96, one run each:
+
+| | Members' warnings never linked, of 8,800 | Linked for a subscriber, of 400 |
+|---|--:|--:|
+| Without the store | 6,710 | |
+| With it, and the record restored for batches only | 70 | |
+| Restored for whole versions too | 0, all within 11 s | 95 |
+
+Wrong guess: that only old IDs need the restoration. The restored records evicted those of the latest quakes, which are linked by whole versions.
+
+So the store repairs the mesh, and the first variant already passes the expected failure's test. **It does nothing for a subscriber,** here a table of that capacity with the stream's rules, fed with a gateway's warnings: 95 is what the mesh
+links without the store. A stream begins each warning with a live version, so it drops the link of an ID that it has forgotten. Every client would need an unbounded table, or would get links of warnings that it never had.
+Nodes do nothing with an old link. The price would be SQLite calls in the mesh's event loop, where a hung card would stop the warnings of a node whose archive is full.
