@@ -8,7 +8,7 @@ not make the estimate certain. Logarithms of amplitudes are base 10.
 """
 
 from collections.abc import Sequence
-from importlib.resources import files
+from pathlib import Path
 from typing import NamedTuple, Self, cast
 
 import msgspec
@@ -65,7 +65,7 @@ class AmplitudeModel(msgspec.Struct, frozen=True):
     decay_site_sigma: float
 
 
-MODEL_FILE = files(__package__) / "amplitude_model.json"
+MODEL_FILE = Path(__file__).with_name("amplitude_model.json")
 MODEL = msgspec.json.decode(MODEL_FILE.read_bytes(), type=AmplitudeModel)
 
 
