@@ -1,10 +1,14 @@
 """A new roster keeps an associator's detector, and the proposals that it still supports."""
 
+import weakref
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from quakemesh.mesh.consensus.proposals import is_evidence_valid
 from quakemesh.seismology.detector import Detector
+from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.scenario import QuakeSpec
 from support.mesh.harness import FIRST_P_S, QUAKE, ScriptedCluster
 
@@ -51,3 +55,14 @@ def test_evidence_of_an_excluded_node_is_not_kept(flag):
     assert is_evidence_valid(cluster.build_roster(members, version=2), evidence)
     members[evidence[0].node_index] = replace(members[evidence[0].node_index], **{flag: True})
     assert not is_evidence_valid(cluster.build_roster(members, version=2), evidence)
+
+
+def test_kept_detector_does_not_retain_the_replaced_roster():
+    def build_stations():
+        return StationTable(np.arange(20) / 1000, np.zeros(20), np.zeros(20), np.arange(20))
+
+    detector = Detector(stations := build_stations(), np.arange(20))
+    old_latitudes = weakref.ref(stations.latitude)
+    del stations
+    assert detector.adopt_stations(build_stations(), np.arange(20))
+    assert old_latitudes() is None

@@ -110,14 +110,20 @@ class Detector:
         self._shaken_sites: set[int] = set()
         self._reviewed_time = -math.inf
 
-    def covers_stations(self, stations: StationTable, node_indexes: IndexArray) -> bool:
-        """Return whether a detector for these arguments would have the same nodes, positions and sites."""
-        return np.array_equal(node_indexes, self.node_indexes) and all(
+    def adopt_stations(self, stations: StationTable, node_indexes: IndexArray) -> bool:
+        """Return whether a detector for these arguments would have the same nodes, positions and sites.
+
+        If so, switch to `stations`, because the earlier table keeps all of its roster in memory.
+        """
+        is_same = np.array_equal(node_indexes, self.node_indexes) and all(
             np.array_equal(
                 *(getattr(table, field.name)[node_indexes] for table in (stations, self._search.stations))
             )
             for field in fields(StationTable)
         )
+        if is_same:
+            self._search = replace(self._search, stations=stations)
+        return is_same
 
     def set_settings(self, settings: DetectorSettings) -> None:
         self._search, self._tracker.settings = replace(self._search, settings=settings), settings

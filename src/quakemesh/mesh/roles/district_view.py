@@ -91,11 +91,15 @@ class DistrictView:
             self._changed_cells = set(self._detector_cells)
             views = list(map(self._get_view, self._detector_cells))
             nodes = np.sort(np.concatenate([view.members for view in views]))
-            self._is_detector_outdated = not detector.covers_stations(roster.stations, nodes)
-            live_nodes = np.setdiff1d(nodes, [node for view in views for node in view.offline_nodes])
-            detector.set_live(detector.node_indexes, np.isin(detector.node_indexes, live_nodes))
+            self._is_detector_outdated = not detector.adopt_stations(roster.stations, nodes)
+            offline_nodes = {node for view in views for node in view.offline_nodes}
+            # The first call of `np.setdiff1d`, or of `np.isin` without a table, would import `numpy.ma`.
+            is_live = np.array([node not in offline_nodes for node in nodes.tolist()])
+            detector.set_live(
+                detector.node_indexes, np.isin(detector.node_indexes, nodes[is_live], kind="table")
+            )
             self.field = ShakingField(roster.stations, nodes)
-            self.field.set_live(nodes, np.isin(nodes, live_nodes))
+            self.field.set_live(nodes, is_live)
             detector.set_settings(roster.detector_settings)
 
     def handle_suspects_changed(self) -> None:
