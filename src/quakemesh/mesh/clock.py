@@ -121,10 +121,10 @@ class Clock:
 
     def _update_estimate(self) -> None:
         intervals, signers = list(self._intervals.values()), self._signers_interval
-        supporters = [item for item in intervals if signers.agrees_with(item.middle_s)]
-        is_supported = len(supporters) >= max(_SAMPLE_COUNT_MIN, _SIGNERS_SHARE_MIN * len(intervals))
-        if is_supported and signers.sampled_time > self.step_time:
-            intervals = supporters
+        if signers.sampled_time > self.step_time:
+            supporters = [item for item in intervals if signers.agrees_with(item.middle_s)]
+            if len(supporters) >= max(_SAMPLE_COUNT_MIN, _SIGNERS_SHARE_MIN * len(intervals)):
+                intervals = supporters
         offset_s = estimate_offset_s(intervals, self._host_offset_s, host_vote_count=1)
         peer_count = sum(item.agrees_with(offset_s) for item in intervals)
         vote_count = peer_count + (abs(offset_s - self._host_offset_s) <= CLOCK_TOLERANCE_S)

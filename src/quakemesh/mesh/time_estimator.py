@@ -38,7 +38,9 @@ class OffsetInterval(NamedTuple):
         return self.upper_s - self.lower_s
 
     def agrees_with(self, offset_s: float) -> bool:
-        return abs(offset_s - self.middle_s) <= max(CLOCK_TOLERANCE_S, self.width_s)
+        # Each acknowledgement calls this for all samples, so it avoids the calls of the properties.
+        error_s = abs(offset_s - (self.lower_s + self.upper_s) / 2)
+        return error_s <= CLOCK_TOLERANCE_S or error_s <= self.upper_s - self.lower_s
 
 
 def add_sample(intervals: dict[_SourceT, OffsetInterval], source: _SourceT, sample: OffsetInterval) -> bool:

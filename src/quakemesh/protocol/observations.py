@@ -92,6 +92,12 @@ def read_node_index(record: bytes) -> int:
     return int(_RECORD.unpack(record)[0])
 
 
+def read_arrival_time(record: bytes, reference_time_ms: int) -> float:
+    """Return the arrival time of `record`, which is from 60 s before `reference_time_ms` to 5 s after it."""
+    latest_ms, time_residue = reference_time_ms + _FUTURE_MARGIN_MS, record[4] << 8 | record[5]
+    return (latest_ms - (latest_ms - time_residue) % _TIME_MODULUS_MS) / 1000
+
+
 def split_records(data: bytes) -> list[bytes]:
     if len(data) % OBSERVATION_BYTES:
         raise VerificationError(
@@ -101,13 +107,11 @@ def split_records(data: bytes) -> list[bytes]:
 
 
 def unpack_observation(record: bytes, reference_time_ms: int) -> Observation:
-    """Decode `record`, whose arrival time is from 60 s before `reference_time_ms` to 5 s after it."""
-    node_index, time_residue, peak, progress, quality, recent, frequency, first = _RECORD.unpack(record)
+    node_index, _, peak, progress, quality, recent, frequency, first = _RECORD.unpack(record)
     level, duration = divmod(progress, _DURATION_CODE_COUNT)
-    latest_ms = reference_time_ms + _FUTURE_MARGIN_MS
     return Observation(
         node_index,
-        (latest_ms - (latest_ms - time_residue) % _TIME_MODULUS_MS) / 1000,
+        read_arrival_time(record, reference_time_ms),
         _AMPLITUDES[max(1, peak)],
         _QUALITIES[quality],
         _DURATIONS_S[duration] if duration < len(_DURATIONS_S) else duration / 100,

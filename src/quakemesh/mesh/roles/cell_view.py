@@ -14,7 +14,12 @@ from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.record_table import RECORD_COUNT_MAX, RecordItem, RecordTable, iterate_items
 from quakemesh.mesh.roles.route import Route
 from quakemesh.protocol.messages import Summary
-from quakemesh.protocol.observations import pack_observation, rank_value, unpack_observation
+from quakemesh.protocol.observations import (
+    pack_observation,
+    rank_value,
+    read_arrival_time,
+    unpack_observation,
+)
 from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.types import PICK_AGE_S_MAX, BoolArray, Observation
 
@@ -229,13 +234,14 @@ class CellView:
         for peer, reports in list(self._reports.items()):
             if clock.monotonic - reports.received_time > IDLE_TIMEOUT_S:
                 del self._reports[peer]
+        now_ms = clock.wall_ms
         for records in (self._agreed_records, *(reports.records for reports in self._reports.values())):
             records.retain_records(
-                lambda record: elapsed_s <= PICK_AGE_S_MAX and self._is_fresh(record, clock.wall_ms)
+                lambda record: elapsed_s <= PICK_AGE_S_MAX and self._is_fresh(record, now_ms)
             )
 
     def _is_fresh(self, record: bytes, reference_time_ms: int) -> bool:
-        return self._clock.is_fresh(unpack_observation(record, reference_time_ms).arrival_time)
+        return self._clock.is_fresh(read_arrival_time(record, reference_time_ms))
 
     def _update_liveness(self) -> BoolArray | None:
         """A member is offline if two reachable replicas say so, or if it has just failed a probe from here.

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from functools import lru_cache
 from typing import TypeVar
 
 from quakemesh.seismology.geometry import compute_distance_km
@@ -118,7 +119,7 @@ def compute_s_delay_s_max(solution: Solution) -> float:
     onset = get_onset(solution)
     sigma_km = math.hypot(solution.horizontal_uncertainty_km, solution.depth_uncertainty_km)
     # Beyond the network the front is nearly flat, and the epicenter can be twice as far as it seems.
-    outside_km = float(compute_distance_km(solution.latitude, solution.longitude, *onset[1:]))
+    outside_km = _compute_scalar_distance_km(solution.latitude, solution.longitude, *onset[1:])
     path_km = _compute_path_km(solution, onset) + _PATH_SIGMA_COUNT * sigma_km + outside_km
     return _S_MINUS_P_S_PER_KM_MAX * min(path_km, _PATH_KM_MAX)
 
@@ -173,10 +174,16 @@ def _compute_extra_path_km(event: Solution, other: Solution) -> float:
     return _compute_path_km(event, get_onset(other)) - _compute_path_km(event, get_onset(event))
 
 
+@lru_cache(maxsize=64)
+def _compute_scalar_distance_km(*coordinates: float) -> float:
+    """One comparison of two solutions needs the same few distances many times."""
+    return float(compute_distance_km(*coordinates))
+
+
 def _compute_onset_distance_km(a: Solution, b: Solution) -> float:
-    return float(compute_distance_km(*get_onset(a)[1:], *get_onset(b)[1:]))
+    return _compute_scalar_distance_km(*get_onset(a)[1:], *get_onset(b)[1:])
 
 
 def _compute_path_km(solution: Solution, onset: Onset) -> float:
-    distance_km = compute_distance_km(solution.latitude, solution.longitude, onset.latitude, onset.longitude)
+    distance_km = _compute_scalar_distance_km(solution.latitude, solution.longitude, *onset[1:])
     return math.hypot(distance_km, solution.depth_km)
