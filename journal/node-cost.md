@@ -191,3 +191,17 @@ An evaluation of the detector had grown from 1,380 to 1,830 µs. The other costs
 The true shaking and the peaks of five quakes at 38,000 nodes took 118 s, and now 19 s on four cores, with identical values. Stopping at the last level and skipping weak parts gained a
 factor of 1.75, and the cores the rest. A profile of `quakemesh check` showed two larger items: a pass over all picks at the end of every Wi-Fi dropout (39%), and the
 13 million rows of `alarms.csv` (25%). The whole check now takes 130 s on five cores, and writes identical files.
+
+## Repeated work in the mesh
+
+A sampling profile of 500 nodes in virtual time (dense seed 800) had no function with over 4% of the mesh's own time. These three changes save about 2% of it together, which is within the
+noise of a whole run. Each row times its caller, in ms for all nodes, for seeds 800 to 802 with both versions at the same time. All datagrams and deadlines that the datagram and timer inputs produced were identical.
+
+| Change | Caller | Before | After |
+|---|---|---|---|
+| The clock's vote skips the signers' time while there is none, and compares without property calls | `Clock.add_sample` | 385, 538, 440 | 299, 381, 321 |
+| Expiry decodes only a record's time | `CellView._remove_expired` | 101, 136, 100 | 55, 68, 50 |
+| A cache of the scalar distances between two solutions | `Associator._update_track` | 127, 188, 157 | 62, 82, 72 |
+
+Testing an area's zones in turn, on the positions that are still unalarmed, took `find_urgent_level` from 318 to 264 ms (one run), and was not kept. Searching a `RecordTable` in place
+was not built: a call has 16 items for a table of 32, so it would hardly beat the dictionary.

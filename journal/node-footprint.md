@@ -141,3 +141,44 @@ Without it, an associator has 68.4 MiB when idle and 72.7 after one quake, and a
 
 Nor can the detector halve an associator's CPU time. In the first 3 s of an M6.5 among 2,000 nodes (`virtual_campaign.py` seed 800, without sockets), an associator used 380 to 490 ms. Receiving and storing 1,705 summaries took 42% of that,
 agreeing on their records 12%, the shaking field 7% and the detector 30%. The detector ran only 18 fits and 7 updates of the source, and no function in it has over 3%. The cost follows the number of summaries.
+
+## Release 0.3.0: every role misses 64 MiB
+
+`--idle-s 60 --quakes 3` on Linux 7.3 and ext4, two benchmarks at a time on two cores. Resident / private MiB after the third quake, one run in each row:
+
+| | Seed | Ordinary node | Associator |
+|---|--:|--:|--:|
+| 07bd3b8 | 39503 | 62.6 / 32.4 | 73.8 / 42.5 |
+| Without the changes below | 39501 | 66.0 / 35.0 | 79.2 / 47.3 |
+| With them, at the same time | 39501 | 65.5 / 34.6 | 77.5 / 46.3 |
+| `a6bc298e` | 39503 | 65.2 / 34.6 | 76.9 / 46.2 |
+| The same, with NumPy, uvloop and PyNaCl copied in writes of 4 KiB | 39503 | 62.2 / 34.6 | 74.4 / 45.8 |
+
+**An ordinary node has 2.2 MiB more private memory than at 07bd3b8.** Imports explain 0.9 (651 modules instead of 586). The rest arises by the end of the roster update, and was not traced.
+Its peak, which that update sets, rose from 64.1 to 68.1.
+
+| What holds it | MiB |
+|---|--:|
+| Private, after the imports (12.5 of it unmarshalled from bytecode) | 30.2 |
+| Live objects that a running ordinary node adds, by `tracemalloc` (topology 0.6) | 2.2 |
+| The same in an associator: idle; in its second quake | 6.6; 10.8 |
+| Mapped libraries: NumPy 7.0, Python 4.0, OpenBLAS 3.2, OpenSSL 3.2, and smaller ones | 28 |
+| The mapped part of the roster | 1.7 to 2.7 |
+
+No line of an associator holds over 0.7 MiB. The resident figure errs in both directions:
+
+- **About 3 MiB of it depends on how the libraries were written to disk** (the last row above). Probably large writes make large folios in the page cache, of which a fault maps more.
+  That would also explain the earlier runs with 3 MiB more "for an unknown reason". Copying the files frees nothing, so it is no remedy.
+- The roster is a `memfd` of 6.1 MiB, all of which takes memory, mapped or not. Unmapping more of it would lower only the figure.
+
+| Change | Gain by itself |
+|---|---|
+| `Path` instead of `importlib.resources`, which loads `zipfile`, for the amplitude model | 0.3 MiB in every role, measured after the imports |
+| No `np.setdiff1d` when an associator adopts a roster. It imported `numpy.ma`, also in the middle of a quake. | About 0.6 MiB, by `tracemalloc` |
+| A kept detector switches to the new roster's station table | The old roster's 6.1 MiB, by its size. Only 0.5 of that was mapped. |
+
+### What was not kept
+
+- **An import hook that drops docstrings saved 1.9 MiB,** for 50 ms at start-up. A later `import numpy.ma` then raised an exception, because it edits NumPy's docstrings. With dependencies that are not pinned,
+  any library could stop a node that way.
+- `-X no_debug_ranges` saved under 0.2 MiB, and `-OO` 2.7 MiB, with the drawbacks above.
