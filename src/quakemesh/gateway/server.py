@@ -31,6 +31,8 @@ from quakemesh.warning.state import WarningState
 _logger = logging.getLogger(__name__)
 
 
+_BACKLOG = 1024
+"""About a second of handshakes. Pages would time out in a longer queue, which wastes their handshakes."""
 _DEFAULT_ENVIRONMENT = Environment()
 
 
@@ -159,4 +161,6 @@ def _bind_sockets(config: GatewayConfig) -> Iterator[list[socket.socket]]:
                 stack.enter_context(bind_socket(config.host, config.port, reuse_port=True))
                 for _ in range(worker_count)
             ]
+        for server_socket in server_sockets:
+            server_socket.listen(_BACKLOG)
         yield server_sockets

@@ -41,8 +41,6 @@ CERTIFICATE_RELOAD_INTERVAL_S = 3600.0
 _CLOCK_STEP_S_MIN = 2.0
 _RESERVED_FILE_COUNT = 128
 _ACCEPT_RETRY_DELAY_S = 0.1
-_BACKLOG = 1024
-"""About a second of handshakes. Pages would time out in a longer queue, which wastes their handshakes."""
 
 _logger = logging.getLogger(__name__)
 
@@ -138,7 +136,6 @@ class Worker:
         """
         loop = asyncio.get_running_loop()
         create_connection = functools.partial(Connection, self._listener, create_http_protocol)
-        self._server_socket.listen(_BACKLOG)
         self._server_socket.setblocking(False)
         while True:
             try:
