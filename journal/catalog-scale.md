@@ -129,3 +129,41 @@ Two cores leave none for a worker, and the total work is higher, so there is non
 | A query, median and worst, s | 0.66, 2.4; 0.45, 1.8 | 0.01, 0.16; 0.13, 0.29 |
 
 The one process that commits is the next limit, at 2,000 to 3,000 a second by calculation. The whole city was not run again. Recordings and uploads over HTTPS still go through the main process.
+
+## The city's whole load
+
+The earlier benchmarks each had one kind of request. `python -m benchmarks catalog_city` runs the product's forwarders and slots for 38,000 nodes, with the reconnect storm and large quakes 40 s apart. The catalog then gets:
+
+| Work | Amount | Where |
+|---|---|---|
+| Uploads, with picks, amplitude updates, health and received warnings | 1,000 a second, and 8,000 in the storm | Workers, and the process that commits |
+| Certificates and snapshots | 100 and about 75 for each quake | The same |
+| Peak reports | About 120 a second | Main process |
+| Maps | 21 public requests and one grid a second | Main process |
+| Review | Continuous | Its own process, at the lowest priority |
+| Copies of picks, and recordings | None: they wait until 152 s after the last alert | |
+| Residents' receipts | None: simulated pages send none | |
+
+The load generator and the catalog shared three cores. There is no mesh, no link loss and no tunnel. One run each; the CPU is the highest 10 s after the storm, in cores.
+
+| Step | Quakes | Main | Commits | Storm, s | A public map, p50 and worst, s | S wave to the grid, worst, s |
+|---|--:|--:|--:|--:|--:|--:|
+| Three workers, as above | 3 | 0.73 | 0.39 | 20.5 | 1.55, 3.92 | 8.3 |
+| A map reads only the silent nodes' contacts; rarer garbage collections; batched writes to the workers | 3 | 0.46 | 0.40 | 20.2 | 0.07, 0.55 | 5.8 |
+| Certificates skip the queue. **Other programs took a share of the cores.** | 12 | 0.47 | 0.50 | 10.5 | 1.58, 13.35 | Some never |
+| The review writes at normal priority; waiting writers hold no thread; one batch of reports at a time | 12 | 0.50 | 0.49 | 20.5 | 0.22, 2.51 | 7.2 |
+| Workers verify up to 32 picks of an upload | 3 | 0.47 | 0.27 | 8.6 | 0.11, 0.95 | 6.6 |
+| The same. **A test suite ran on those cores from second 420 on.** | 12 | 0.47 | 0.29 | 8.8 | 0.07, 14.00 | Some never |
+| The same | 12 | 0.44 | 0.26 | 9.3 | 0.03, 1.08 | 6.6 |
+
+The changes within a row were not measured one by one. In the profile before the second row, the contacts of 38,000 nodes took about a third of the main process's time under the GIL.
+
+The third row had 10 s in which only the review and the load computed. The likely cause is that the review held the write lock while it was starved, and that four batches of peak reports a second then used up the
+threads and connections. Tests show the second mechanism. The fourth row also had quieter cores, so its gain is not separated from that.
+
+The last run stored all 1,027,271 picks, refused no request, and took at most 43.7 s from a pick's saving, nearly all of it in the slot. The workers used 0.7 to 0.8 cores together, and 1.3 to 1.7 in the storm. So each process has a twofold
+margin by its CPU time. A doubled load was not run.
+
+**An overloaded catalog does not degrade gently.** In the sixth row it had about 0.9 of the 1.5 cores that it needs. It reset 44,000 connections, and 672 picks were missing 45 s after the end. That is open.
+
+**Cost:** anyone can replay a captured upload, and a worker now verifies its picks before the sender's rate limit applies. That is why it stops at 32.

@@ -58,3 +58,15 @@ The voice is that of eSpeak NG. `python -m support.make_sounds` makes the files,
 
 A silent drill with an explanation would have needed no new code in the gateway, but every program and CAP receiver would have seen a live exercise. A notice is instead an explanation with the reserved
 ID `notice`. It keeps the signature, the route to chained gateways and the renewal after a rotation of the key.
+
+## At the city's size
+
+`python -m benchmarks drills_and_notices` has a real gateway with the whole roster, but no running node. Three runs each, on three cores:
+
+| s | 30 members, 100 streams | 38,000 members, 8,500 streams |
+|---|--:|--:|
+| The command `network drill --site`, median and worst | 1.03, 1.15 | 1.22, 1.35 |
+| From the start of `network notice` to the last stream | 0.60, 0.52, 0.52 | 0.67, 0.80, 1.20 |
+| A site's drill, from the gateway to the last member (`--mesh`: one run in virtual time, without CPU time) | 0.06 | 0.16 |
+
+The 8,500 streams are one gateway's share of the city, here without TLS. Chained gateways and push were not timed at that size.
