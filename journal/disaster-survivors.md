@@ -39,6 +39,20 @@ relay was overloaded, and one without any.
 
 Gateways as the spare relays would need no new list, but a city's survivors would send them an estimated 75,000 probes a second for their failed neighbors.
 
+## Afterwards
+
+| `disaster`, one run each | Result |
+|---|---|
+| Virtual time, 3,800 nodes, seed 8202, two quakes | Passes. |
+| Real processes, 3,800 nodes, 30 on a core, seed 8202, two real power losses (11af8cb) | Nobody unwarned, and no late alarm. **Four warnings took 2.2 to 3.2 s,** so it still fails. The earlier run had 63 nodes on a core, and the two gains were not separated. |
+| Real processes, 1,000 nodes, 100 on a core, new seed (ef23e558), stopped after four quakes | Nobody unwarned, and no late alarm. **43 warnings took 2.0 to 3.1 s,** 35 of them in the main shock. |
+
+Those four warnings were in two cells that had lost all three default aggregators and all three relays, and the certificates were emergency ones. One cell had lost all six spares too, as about a tenth of such cells do
+when 68% of the nodes fail. In the other, three or four spares ran, and the other survivors had the alert within 1.3 s. The records have no datagrams, so the waits were not traced. A longer list of spares was not tried.
+
+Fresh schedules on ef23e558: all 72 of `97000000 72` pass, and 72 of `5000003000 76` on home links. Three of the four failures are late alerts, of 1.5, 1.9 and 3.6 s. In seed 5000003023, symmetric homes waited 8 s, while both gateways
+were cut off and every reachable home was paused; it fails alike before these changes. The earlier 8 failures in 76 were other seeds, so a lower rate is not established.
+
 ## New partitions on home links
 
 The same changes in 24 seeds of 80 or 200 homes, cut in two between 0.5 s before and 0.7 s after the first P wave:
