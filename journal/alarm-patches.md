@@ -38,7 +38,7 @@ The checker judged the real mesh in virtual time. The first three rows precede t
 | 60 quakes of M3 to M4.5 among 60 nodes in 1,400 km² | Not run | 0 failed |
 | Six of the first row, with a fifth of the nodes offline | Not run | 0 failed |
 
-The mean share of needless alarms in the first row's districts of 56 km² rose from 7.9 to 10.8%. In a replay of 540 quakes in pilots and 85 among 1,000 nodes, only one group changed: from 0.5 to 0.6% for M2.5 to M3.5 in pilots.
+The mean share of needless alarms in the first row's districts of 56 km² rose from 8.0 to 10.8%. In a replay of 540 quakes in pilots and 85 among 1,000 nodes, only one group changed: from 0.5 to 0.6% for M2.5 to M3.5 in pilots.
 
 **Noise has one more way to widen a real quake's alarm.** Of 1,632 noise cases (`alarms noise --seeds 120`), 90 already widen a simultaneous quake. A further 41 now add a patch to one: 17 of sirens, 10 of power faults, 11 of thunder or booms, and 3 of
 several buses. That counts noise which supplies the second condition by itself. In a quake that is felt, one bus or four stolen keys suffice. The cases that start an event (0) or widen a recent one (37) cannot change.
