@@ -194,3 +194,36 @@ None was adopted. The quakes with many needless alarms have a median intensity o
 
 **Run 4's slowest decision was not slow.** Its M7 outside the network alarmed after 3.76 s. For 3 s, that rupture is a nucleation of 0.01 m/s² at the first 100 nodes, which the detector estimates as M3.2 to M3.9. Their median level
 is still 0.01 m/s² at 3.25 s and 0.44 m/s² at 3.5 s, and a replay alarms half of the city at 3.60 s. An earlier alarm would also sound for every M3.
+
+## At the release (`ef23e558`)
+
+| Nodes | Quakes | Cases | Decision, p50 / p99, s | Late or never | Needless (worst quake) |
+|--:|---|--:|---|--:|--:|
+| 38,000, replay | M6+ | 13 | 1.02 / 2.18 | 0.0% | 0.0% |
+| | M6+, impulsive | 7 | 0.56 / 1.56 | 0.0% | 0.0% |
+| | M5 to M6 | 38 | 0.80 / 1.75 | 0.1% | 0.5% (12%) |
+| | M3.5 to M5 | 53 | 0.72 / 3.31 | 1.0% | **10.7%** (65%) |
+| | M2.5 to M3.5 | 29 | | 100% | 0.2% (3%) |
+| | Outside | 6 | 1.81 / 2.40 | 0.0% | 0.6% (4%) |
+| | Real | 37 | 0.87 / over 4 | at most 11.6% | 0.7% (6%) |
+| 1,000, mesh | M6+ | 18 | 1.11 / 2.31 | 0.6% | 0.0% |
+| | M6+, impulsive | 9 | 0.73 / 3.11 | 0.0% | 0.1% |
+| | M5 to M6 | 16 | 0.87 / 1.70 | 0.2% | 0.9% (6%) |
+| | M3.5 to M5 | 21 | 1.12 / 2.92 | 2.2% | 4.3% (27%) |
+| | M2.5 to M3.5 | 25 | | 83% | 0.1% (2%) |
+| | Outside | 7 | 2.34 / 3.61 | 0.2% | 0.6% (2%) |
+| | Real | 36 | 1.12 / 4.92 | 2.3% | 1.3% (28%) |
+| 30, mesh | M6+ | 75 | 0.86 / 2.26 | 5.2% | 0.0% |
+| | M6+, impulsive | 39 | 0.84 / 1.67 | 0.3% | 0.0% |
+| | M5 to M6 | 54 | 0.86 / 2.10 | 4.0% | 0.0% |
+| | M3.5 to M5 | 93 | 0.70 / 3.65 | 4.8% | 3.0% (74%) |
+| | M2.5 to M3.5 | 111 | | 22% | 0.5% (17%) |
+| | Outside | 33 | 2.05 / 6.04 | 0.0% | 0.9% (22%) |
+| | Real | 99 | 0.93 / over 7 | 6.8% | 0.3% (10%) |
+
+These are test rounds from 600, with the functions of `python -m benchmarks alarms measure`, and 200 residents a case. The runs were stopped at a fixed time. The city was a replay, of 4 s for large, outside and real quakes and 5 s for the others.
+The smaller networks ran for 7 s in the virtual mesh. A resident who is not alarmed by the end counts as late, even if the S wave comes later, and needless alarms after the end are not counted. Under M3.5, very few residents
+reach intensity V, so the late shares of those rows rest on single homes.
+
+**Small quakes can be worse than that table.** At `6ce36f44`, which has the same rule, two point sources that ran for 11 s among 38,000 nodes in the virtual mesh needlessly alarmed 14% (M3.2) and 4.3% (M3.0) of the nodes. Both passed every check. Replays of their first 7 s
+gave 12.6% and 2.6% with patches, and 12.6% and 2.5% without.

@@ -36,6 +36,7 @@ The checker judged the real mesh in virtual time. The first three rows precede t
 | 12 new quakes of M2.7 to M4.4 among 1,500 nodes at the city's density, chosen from the ground truth for a patch in weak shaking | 3 failed | 0 |
 | Run 4's M3 among 38,000 nodes | Failed, on real processes | Passes. It alarms 3.7% of the nodes, and 0.5% needlessly. |
 | 60 quakes of M3 to M4.5 among 60 nodes in 1,400 km² | Not run | 0 failed |
+| Three new quakes among 38,000 nodes: a finite M4.2 (before the third condition), an M3.2 and an M3.0 | Not run | 0 failed |
 | Six of the first row, with a fifth of the nodes offline | Not run | 0 failed |
 
 The mean share of needless alarms in the first row's districts of 56 km² rose from 8.0 to 10.8%. In a replay of 540 quakes in pilots and 85 among 1,000 nodes, only one group changed: from 0.5 to 0.6% for M2.5 to M3.5 in pilots.
