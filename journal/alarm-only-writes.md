@@ -74,6 +74,21 @@ Three alternating runs again, each with two large quakes and a small one, at a l
 One pair has 38% of nats-server's CPU time, and the other five under 17%. A run of an earlier commit, before the delayed reconnection, gave 0.99 and 0.59 s lossless, 0.96 and 0.63 behind the bottleneck, 1.00 silent and 1.33 killed.
 A fourth run, of 2f114d9f with the final floor, gave 0.60 and **0.93** s lossless, 0.66 and 0.55 behind the bottleneck, **1.18** silent and 0.77 killed. So the silent domain's minimum does not always hold either.
 
+## With the cheaper encryption loop, and pages that close at once
+
+Three alternating runs on an EPYC machine at a load of 30 to 80, with two cores for the pages and quakes of M6.5 and M7. The earlier code had 10 s between quakes instead of 30, to fit the time. No alarm was missed.
+
+| p99, s, by quake | Before 18acabb7 | f3689821 | Minimum |
+|---|---|---|--:|
+| Lossless | 0.71, 0.72, 0.49, 0.60, 1.11, 0.83 | **0.73, 0.68,** 0.47, **0.71, 0.63, 0.67** | 0.6 |
+| 150 Mbit/s | 0.72, 0.70, 0.64, 0.61, 0.75, 1.01 | 0.70, 0.69, 0.68, 0.69, 0.63, 0.66 | 1.0 |
+| That, with a domain silent | 0.62, 0.72, 0.99 | 0.71, 0.73, 0.80 | 1.0 |
+| That, with a domain killed | 0.98, 1.02, 0.99 | **1.26, 1.19,** 0.96 | 1.0 |
+
+The median of the twelve quakes without a fault had p50 0.355 s against 0.39, and p99 0.68 against 0.715. That fits the [9% cheaper write](gateway-fanout.md#what-surrounds-the-write), but **is within the noise**.
+**The lossless minimum is still missed in five of six quakes, and the killed domain's in two of three.** That row got worse, probably because simulated pages no longer postpone their closes, which load both sides' cores during the pass.
+An M3 cost 0.1 and 0.3 writes a page, now that backups get its notice. nats-server was not run.
+
 ## Each change by itself
 
 Each row removes one change from the whole. One run of two quakes each, behind the bottleneck, against the 0.67 to 0.97 s above.
