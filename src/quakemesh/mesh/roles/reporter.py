@@ -127,7 +127,9 @@ class Reporter:
             and not self._member.is_revoked
             and self._clock.is_fresh(report.pick.arrival_time)
         ):
-            self._routes.get_cell_route(cell).publish(report.pick.sequence, report)
+            # It replaces the publication of the pick, which must still reach aggregators that return later.
+            lifetime_s = self._clock.get_remaining_life_s(report.pick.arrival_time)
+            self._routes.get_cell_route(cell).publish(report.pick.sequence, report, lifetime_s)
 
     def _send_report(self, report: PickReport, needs_ack: bool, replica_count: int | None = None) -> None:
         pick = report.pick
