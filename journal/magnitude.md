@@ -293,3 +293,35 @@ alert, 0 of 40 runs are late without the commit, and 0 of 18 with it.
 
 None showed a gain on the class, so none was adopted, and **the fault remains in the mesh**. The best-fitting hypocenter waits for its repair. With the growth estimator and its own fit of the alarm rule, it gave
 0.91 / 2.00 s for generated quakes (p50 / p99), 1.31 / 4.89 s for finite ruptures, 97% in time outside, and 9% late alarms at the pilot, for 16%.
+
+## The coda lowered the last magnitude
+
+With 40% of a dense district failing, an M6.8 was published as M5.9. The guess was that the records of failed nodes count as final. **That was wrong:** a short record is modelled as short, and in 16 paired cases that ended 12 s after the S wave,
+that damage changed the magnitude by −0.2 to +0.2. In the mesh, eight such quakes ended at M5.2 to M6.8 *without* damage, and most had been near M7 until 26 s.
+
+The estimate used only each site's latest update. The one at 12 s showed shaking at its peak, which takes a large rupture. The one at 24 s replaced it, and showed only that the shaking had ended at some time in between. That fits any smaller quake, so
+the saturated peaks decided. The options ran on the recorded inputs of 331 cases of the training split. Each cell has the bias and the RMS error of the last magnitude.
+
+| For a record in its coda, use | Real, under M6 (90) | Real, from M6 (23) | `long` (50) | `deep`, from M6 (11) |
+|---|---|---|---|---|
+| The latest update (before) | +0.14, 0.45 | −0.59, 0.88 | −0.60, 0.85 | −1.02, 1.25 |
+| Its geometric mean with the last one before the coda, if that is 6 s long | +0.21, 0.43 | −0.45, 0.78 | −0.44, 0.66 | −0.61, 0.86 |
+| **That earlier update itself (kept)** | +0.24, 0.48 | −0.28, 0.76 | −0.21, 0.52 | −0.12, 0.51 |
+| The same, from 3 s | +0.37, 0.61 | −0.17, 0.60 | −0.21, 0.52 | −0.12, 0.51 |
+
+No estimate of a quake's first 6 s changes, and the amplitude model was not refitted. On the test split, with seeds from 9,700,000 and 10 to 150 nodes (`damage`: to 100), each cell has before and after:
+
+| Family | Cases | Median error | Within 0.4 | Over 0.8 too low | Over 0.8 too high |
+|---|--:|---|---|---|---|
+| `long` | 50 | −0.60, +0.08 | 19, 34 | 19, 0 | 0, 1 |
+| `damage`, the main shock | 120 | −0.43, +0.12 | 56, 91 | 31, 12 | 0, 0 |
+| `inside` | 50 | −0.39, −0.20 | 25, 29 | 8, 0 | 0, 1 |
+| `deep` | 30 | −0.98, −0.19 | 7, 13 | 17, 5 | 0, 4 |
+| `outside` | 44 | −0.31, −0.18 | 25, 26 | 7, 4 | 0, 1 |
+| `real` | 145 | −0.01, +0.22 | 64, 86 | 6, 1 | **17, 32** |
+
+With 40% failing, the eight quakes in the mesh now end at M5.6 and M6.4 to M7.5, instead of M5.2 to M6.3. The one at M5.6 falls after 8 s and was not traced. In another, the estimate dips by 0.7 at that time, when a few records
+report 3% of their peak, probably from a whitened later trigger.
+
+**The costs.** Real records are more often too high: the p90 of their error rose from 0.94 to 1.09, while the median fell from 0.46 to 0.28. And 3 more of 1,544 quakes share an earlier quake's ID, all 13 to 21 s after an M6.4 to M7.1.
+A higher magnitude allows a longer rupture, and the score of separation was fitted to the lower ones.

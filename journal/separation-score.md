@@ -149,3 +149,30 @@ The stated uncertainty covers 97%. That of the depth covers only 86%, mostly bec
 
 Halving it needs fewer updates of the magnitude. With five instead of seven (whose gain was not timed on idle cores) and real records at 1,000 nodes, 1.6% of the strongly shaken residents were alarmed late or never,
 against 1.2% (30 cases). That was not kept. The rarer fits changed no figure of those cases. Of the remaining time, the magnitude takes 12 ms, locations 14 ms, claims 7 ms and records 4 ms.
+
+## Real swarms
+
+The two later fits (a029f08 and 1d97ca6) lowered the recall on real picks files from 505 to 480 of 522 in Italy, and to 395 of 469 at Ridgecrest. No training case was a real picks file. `separation_extract` now cuts
+the first half of each recording into 48 windows, each also with three other gains and subsets of the stations, and labels the waves from the catalogs. The score absorbed 147 of their 943 new quakes.
+
+A wave that matches no catalog phase may be a quake that the catalog lacks, so it has no label. That leaves only 4 known waves, and nothing in these cases opposes releasing every wave.
+`separation_refine` therefore continues from the present weights, with a penalty on changed log odds around the generated cases. Every fourth window and seed was held out:
+
+| Weight of the penalty | Real quakes absorbed, of 228 | Change of the log odds near the threshold in live cases, σ | Recall in those windows: Italy, of 81; Ridgecrest, of 57 | Splits |
+|---|--:|--:|---|--:|
+| Before | 46 | | 73; 46 | 0 |
+| The first fit, e8de92d | | | 78; 47 | 0 |
+| 0.05 | 2 | 0.71 | | |
+| 0.3 | 3 | 0.31 | 79; 50 | 1 |
+| 1.5 | 12 | 0.15 | 79; 50 | 0 |
+| 6 | 23 | 0.07 | | |
+
+The kept weight is 1. A fit from random weights was not tried: each earlier one flipped marginal cases. The kept weights used the real windows and 3,171 of the generated cases, from every family but `detached`, so the script gives equivalent weights and not the same bytes.
+
+| `detection.real_data` | 07bd3b8 | Before | Now | Splits: before, now | Unmatched: before, now |
+|---|--:|--:|--:|---|---|
+| Italy, of 522 | 509 | 480 | 508 | 0, 1 | 101, 111 |
+| Ridgecrest, of 469 | 423 | 395 | 429 | 2, 4 | 102, 129 |
+
+**Half of those picks are now training data.** In Italy's other half, 37 instead of 27 of the 39 quakes that follow another by 5 to 30 s get an event. As picks files, 725 new generated cases had 84 instead of 85 of 983 quakes without an ID,
+and 6 instead of 5 second IDs. Of the live ones in [the table of rates](bugs/detector-error-rates.md#the-rates-of-release-030), the new weights alone changed none of the four cases whose missed quakes differ.

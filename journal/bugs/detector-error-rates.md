@@ -84,7 +84,41 @@ Each version generated the cases with its own picker, from the same seeds: `deci
 So false alerts have not increased, although counts this small would not show a rise by half. With the updates of a warned mesh, 5 of 913 noises in a coda alert, as at 98bf646.
 
 **Recall on real picks files has fallen:** Italy from 509 at the release and 505 at 98bf646 to 480 of 522, and Ridgecrest from 423 to 395 of 469. The cause is the two later fits of the score of separation (a029f08 and 1d97ca6), which now absorbs more small quakes of a swarm: with the
-separation weights of 98bf646 Italy has 504 and one split, and with the earlier decision weights 479. Those fits removed further IDs in generated files, so they were not reverted. **This is open.** A fit needs real swarms among its cases.
+separation weights of 98bf646 Italy has 504 and one split, and with the earlier decision weights 479. Those fits removed further IDs in generated files, so they were not reverted. A fit with [real swarms](../separation-score.md#real-swarms) has since repaired it.
 
 The two rates for swarms were measured on ordinary cases of the generators in `test_partition_sides.py` and `test_backlog.py`, from seed 1700000. Sides of 8 to 13 nodes warned in time of all 299 quakes that were due. Of 200 takeovers
 from 3 s before to 8 s after the second quake, 1 missed it. The selection of hard cases behind the earlier 8 of 960 was not repeated.
+
+## The rates of release 0.3.0
+
+Measured at 6048268 with seeds from 9,900,000. Rows with an asterisk are from 93dd6ba, with seeds from 9,700,000 or real picks. Deadlines now count from the qualifying pick's arrival, which is stricter, so late counts are not comparable with the earlier ones.
+The recall on real picks files is [repaired](../separation-score.md#real-swarms).
+
+| Error | Earlier | Now | Trade-off |
+|---|---|---|---|
+| A second quake has no ID: 3 s after the first; all families* | 21 of 77; 38 of 1,404 | 20 of 87; 50 of 1,544, and 26 late | [A lower threshold gives second IDs](../separation-score.md#the-score) |
+| The same after damage* | 1 of 182 | 8 of 196 (7 before the last two changes) | A rupture must keep one ID |
+| A second quake in a coda is not detected: generated; real | 70 of 389; 37 of 76 | 45 of 398; 29 of 74 | Noise in a coda |
+| Real P waves late or missed | 6 of 153 | 3 of 88 | [A refit](../realistic-refit.md) costs false alerts |
+| With noisy chips | 24 of 243 | 10 of 226 | The same |
+| Sideways sensors: a quake has no ID, or a late one* | 2, 3 of 200 | 1, 7 of 200 | Second IDs for S waves |
+| Live noise cases that alert | 17 of 4,144 | 12 of 2,752, of which 5 sound | A higher threshold delays every alert |
+| False alerts a year, 30 nodes, with each daily source daily | 4.3 ± 1.2 | 8.0 ± 3.9: returns of power 4.3 ± 1.2, and one pair of bursts | The same |
+| False alerts a year, 38,000 nodes, without bursts | Unmeasured | [0.3 observed, about 2 extrapolated](../city-false-alerts.md) | About 30 ms for a half to a quarter of them |
+| Thunder cancelled | 0 of 8 | 0 of 8 | [Cancelling it cancelled real quakes](thunder-is-not-cancelled.md) |
+| Noise in a coda warns again | 5 of 913 | 7 of 917 | Second quakes in a coda |
+| A second ID: real; regional* | 1 of 150; 13 of 80 | 3 of 150; 14 of 80 | Shaking after an expired alert must sound again |
+| Two simultaneous quakes in a city's picks file get a third ID | 2 of 24 | 4 of 24, with the earlier weights too | |
+| Alerts near a burst with under three true picks | 11 of 4,614 | 20 of 9,747 | [2 ms of mean latency](burst-ahead-of-a-quake.md#a-burst-among-the-picks) |
+| A network within 1 km misses a quake: under intensity IV; from IV | 48 of 101; 0 of 199 | 55 of 87; 1 of 213 | Such shaking is that of a bus |
+| Late stations: quakes late; noise that alerts | 0 of 24; 19 of 240 | 0 of 24; 10 of 240 | [Ignoring them doubles the false alerts](silent-witness-cannot-pick.md#late-witnesses-against-late-picks-open) |
+| Ten keys forge a wave among 20, 40, 100 and 200 nodes, of 50 | 49, 50, 14, 0 | 50, 50, 12, 0 | The deadline of a sparse network |
+| Healing merges two quakes; keeps a duplicate apart | 95 of 235; 31 of 241 | 113 of 244; 30 of 231 | Each costs the other |
+| Real magnitudes within 0.4: all; with a node within 10 km* | 46%; 58% | 86 of 145; 28 of 41 | [More are too high](../magnitude.md#the-coda-lowered-the-last-magnitude) |
+| Close pairs of small quakes over 1 too high* | 6 of 80 | 10 of 80 | A weak start of one rupture looks the same |
+| 2σ covers real epicenters; depths* | 95%; 86% | 94%; 79% of 145 | The depth's uncertainty also sets which solutions match |
+| The review misses a swarm's quakes: without updates; with them | 29%; 6% | 66 and 7 of 240 | |
+| Station checks after five quakes miss: 8 km off; tenfold gains | 20 of 36; 15 of 84 | 24 of 51; 20 of 106 | They flag 0 of 2,394 sound generated stations then |
+
+**Not measured again:** takeovers, the sides of partitions, random picks of ten keys, a noisy backlog in the review, go-live's deep quakes, and the splitting of bursts, whose decision weights have not changed.
+Late and needless alarms are in the journal of the alarm.

@@ -1,5 +1,7 @@
 """One case of each known error of the detector and its estimates. journal/bugs/ has their causes."""
 
+import math
+
 import numpy as np
 import pytest
 
@@ -8,7 +10,7 @@ from benchmarks.alarms import cases
 from benchmarks.alarms.scoring import replay_case
 from benchmarks.decision.evaluate import DEADLINE_S, find_alert_time, run_seed
 from benchmarks.decision.overlaps import generate_case_set
-from benchmarks.detection import cancellation
+from benchmarks.detection import cancellation, daily_sources
 from benchmarks.detection.forgery import is_forgery_confirmed
 from benchmarks.quakes import identity
 from benchmarks.qualifying_pick import find_qualifying_time, select_p_picks
@@ -48,6 +50,12 @@ def test_last_magnitude_of_a_large_quake_is_within_0_4():
 @mark_open_fault("noise that keeps triggering new sites is not refuted, since a quake may be among its picks")
 def test_false_alert_from_thunder_is_cancelled():
     assert None not in cancellation.run_case("thunder", 1000, "citywide", True, 1)
+
+
+@mark_open_fault("the first glitches of a power dip can fit a P wave, and their levels then alarm the city")
+def test_power_dip_in_a_whole_city_raises_no_alert():
+    outcome = daily_sources.run_case("power-dip", 38_000, "citywide", math.inf, 0.0, 9_800_144)
+    assert outcome.alarmed_share is None
 
 
 FEW_PICKS_FIT_A_WAVE = mark_open_fault(
