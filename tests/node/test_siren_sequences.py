@@ -193,6 +193,24 @@ def test_cancellation_at_boot_waits_for_an_unrecorded_alarm_whose_alert_is_slow(
     assert siren.is_on
 
 
+@pytest.mark.parametrize(("has_second_id", "expected_duration_s"), [(False, 30), (True, 295)])
+def test_cancellation_waits_for_a_later_real_alarm_after_a_power_cut_of_all_peers(
+    siren, has_second_id, expected_duration_s
+):
+    """Stored certificates have no age. Only a second ID, which the restarted committee may issue, has one."""
+    raise_alarm(siren)
+    siren.run_for(100)
+    raise_alarm(siren, "real")
+    siren.restart()
+    siren.receive_versions(replace(siren.issue_version(status="cancelled"), deadline=-math.inf))
+    if has_second_id:
+        siren.send_version("second", age_s=5, linked_event_ids=("real",))
+    siren.run_for(expected_duration_s - 1)
+    assert siren.is_on
+    siren.run_for(7)
+    assert not siren.is_on
+
+
 def test_cancellation_at_boot_does_not_wait_for_ever_for_the_peers(siren):
     raise_alarm(siren)
     siren.restart()

@@ -93,6 +93,9 @@ class Siren:
         self._position = Position(
             station.latitude, station.longitude, self._config.alarm_intensity, site_id=station.site_id
         )
+        for state in self._warnings:  # The history is loaded before the position is known.
+            if reaching := list(filter(self._position.is_reached, state.list_open_versions())):
+                self._alarms.setdefault(state.warning_id, _Alarm(reaching[0].alert, -math.inf))
 
     def handle_state(self, state: WarningState) -> None:
         """An alarm's command starts before this returns."""
@@ -143,7 +146,8 @@ class Siren:
             self._applied.record_action(action)
             self.store.mark_changed()
         if reaching := list(filter(position.is_reached, state.list_open_versions())):
-            version = reaching[0]
+            # After a power cut, only the ID that was issued since has a known age.
+            version = next((item for item in reaching if item.deadline > -math.inf), reaching[0])
             if start_time < self._boot_time and self._began_before_boot(version):
                 start_time = min(self._boot_time, _convert_to_uptime(version, version.alert.issued_time))
             self._alarms[state.warning_id] = _Alarm(version.alert, start_time)
@@ -199,6 +203,9 @@ class Siren:
             is_later = start_time >= cancellation.received_time or alert.issued_time > cancelled.issued_time
             if is_later or not alert.drill:
                 release_time = max(release_time, start_time + duration_s)
+            if cancellation.predates_boot and start_time == -math.inf and not (is_earlier or alert.drill):
+                # If all peers have restarted too, none knows the age of this alarm, which may still be live.
+                release_time = max(release_time, cancellation.received_time + ALARM_DURATION_S)
         return release_time
 
     def _began_before_boot(self, version: AlertVersion) -> bool:
