@@ -386,3 +386,7 @@ The rehearsal (`76b2c65`, seed 9401) passed every check: p50 1.65 s and p99 2.81
 
 A further question is why `disaster` fails on 3,800 real nodes. The same seed's main shock passes in virtual time, which points to waits for a core. One machine cannot give 3,800 nodes enough cores to tell, so it runs
 at 30 nodes a core, on 132 cores, with two real power losses. Only if that passes does the whole city's `disaster` have a question left.
+
+That run (`11af8cb`, seed 8202) warned everybody and passed `strong_shaking`, but still failed `no_missed_quake`: 4 warnings took 2.2 to 3.2 s, against 187 late ones at 63 nodes a core. So starvation was most of it, together with
+[the repairs for survivors](disaster-survivors.md). I had made a pass the condition for the whole city, but the four are traced (cells that had lost all their relays and aggregators), and leave the main question open:
+do associators and relays on 1 Mbit/s uplinks carry a disaster at the city's density, where a district's picks arrive ten times as fast? The tenth's cores were saturated for only 0.2 s, so the city gets 40 nodes a core, which is 968 cores.
