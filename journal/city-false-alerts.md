@@ -50,3 +50,22 @@ The near misses are 10 to 90 picks within 3 km, mostly in their first 0.5 s and 
 
 By the fall of the margins, 2 more would divide the rate by about 2 for power dips and 4 for thunder. It was not adopted: no alert had been observed when it was timed, and the gain was only extrapolated.
 A continued fit on hard daily sources at the city's density, as for bursts, was not tried. It lowered their margins by 2.4 for under 5 ms, and is the better candidate.
+
+## Why a power dip alerts
+
+The decision model ignores a pick's amplitude until its first update, at 0.25 s. A dip's first glitches are judged before that, and 12 of them fitted a P wave in seed 9800144. The alarm does use those amplitudes:
+their 0.6 m/s², times the forecast's factor, gave a level of 3.6 m/s² when 1 of the 21 first picks had an update. Elsewhere the measured level or the source alarms, so both attempts changed the decision.
+
+They apply from 500 live sites on, outside codas and backlogs, to a candidate whose median trigger amplitude is 0.25 m/s² or more, until most updates show persistent shaking. That limit was set before the test seeds ran,
+between the training quakes (at most 0.19) and most dips (from 0.3). The phase hints did not separate them.
+
+| Option | Test quakes at 2,500 nodes whose alerts change | Delay of their first alert | Power dips |
+|---|--:|--:|---|
+| Refuse the candidate | 3 of 267 | 0 to 0.18 s | Forced alerts fall from 16 to 6, and those that alarm over half of the city from 12 to 4 |
+| Require 4 more log odds | 3 of 300 | 0 to 0.02 s | Seed 9800144 falls from a margin of 0.6 to −3.4. Of the first seconds of 139 new dips, 8 instead of 18 reach −5, and 0 instead of 2 reach −2.5. |
+
+The quakes are 60 each of `real`, `impulsive`, `inside`, `deep` and `outside`, for 3.5 s at the city's density. With the second option, some residents of one M4.1 were alarmed 0.85 s later. With tripled amplitudes, 3 of 30 impulsive quakes
+were confirmed 0.02 to 0.06 s later. Nothing changed in 108 cases of 30 to 1,000 nodes, 6 of 38,000 nodes, or 24 recorded mesh seeds.
+
+**Neither was adopted,** because the sharpest real P waves reach 0.4 m/s² at their triggers, so both change real alerts after the whole city's runs. The second is the better candidate.
+Neither narrows the alarm of an alert that does occur, or affects weaker dips. Nor do they affect thunder: in two traced claps, the first picks had 0.03 to 0.04 m/s² and persisted, as a quake's do.
