@@ -390,3 +390,55 @@ at 30 nodes a core, on 132 cores, with two real power losses. Only if that passe
 That run (`11af8cb`, seed 8202) warned everybody and passed `strong_shaking`, but still failed `no_missed_quake`: 4 warnings took 2.2 to 3.2 s, against 187 late ones at 63 nodes a core. So starvation was most of it, together with
 [the repairs for survivors](disaster-survivors.md). I had made a pass the condition for the whole city, but the four are traced (cells that had lost all their relays and aggregators), and leave the main question open:
 do associators and relays on 1 Mbit/s uplinks carry a disaster at the city's density, where a district's picks arrive ten times as fast? The tenth's cores were saturated for only 0.2 s, so the city gets 40 nodes a core, which is 968 cores.
+
+### The whole city
+
+Commit `a6bc298`, one run of `examples/city.toml` with the new seed 9501, on run 4's 204 machines. **It passed every check.** It was allowed 65 s to settle where run 4 had 45, but the last of its 880,710 picks arrived after 37 s.
+The streams had 425 s to open, and needed 331. The quakes differ from run 4's, so the columns do not show a gain by themselves: run 4's p99 came from pages without a stream, and from one rupture with 3 s of weak nucleation,
+and this seed has no such rupture that shakes many residents.
+
+| First P to the alarm at intensity V or more | Run 4 | Run 5, 19.5 million alarms | Minimum | Limit |
+|---|--:|--:|--:|--:|
+| p50 / p90 / p99, s | 1.64 / 2.34 / 3.87 | **1.65** / 2.22 / 2.96 | 1.6 / - / 3.3 | 0.9 / - / 2.5 |
+| Until a version has the resident's alarm | 1.07 / 1.71 / 1.82 | 1.12 / 1.38 / 1.55 | 1.15 / - / 2.8 | 0.6 / - / 2.0 |
+| Its delivery | 0.46 / 0.92 / 1.44 | **0.51** / 1.03 / **1.84** | 0.45 / - / 1.0 | 0.27 / - / 0.53 |
+| With the leader and a domain killed: p50 / p99 | 1.58 / 2.62 | 1.60 / **3.74** | - / 3.5 | |
+| Alarmed after the S wave or never | 0.42% | 0.14% | 1% | |
+| Checks failed | 3 | 0 | 0 | |
+
+The limit is that of run 1's quakes. The goal of 2 s at the p99 is missed, and I did not compute the goal's count from the strong phase of a weak rupture.
+
+| Second | Quake | First alert | Version, p50 | Alarm, p50 / p99 | Note |
+|--:|---|--:|--:|--:|---|
+| 10 | M3 | 0.79 | 1.70 | 1.77 / 2.38 | 6,868 at intensity V, of whom 81 had no alarm; 235,000 needless |
+| 40 | M4.2 finite | 1.00 | 3.48 | 3.51 / 3.68 | 282 at intensity V, of whom 169 had no alarm |
+| 80 | M6 finite | 0.62 | 1.12 | 1.63 / 2.66 | 8,000 nodes returned 2 s before |
+| 120 | M6.5 | 0.49 | 0.73 | 1.29 / 2.46 | Leader and five gateways killed |
+| 160 | M6.5 finite | 1.66 | 2.59 | 3.38 / 4.50 | Only 9,693 at intensity V; 360,000 needless |
+| 200 | M7 finite | 0.81 | 1.29 | 1.74 / 2.88 | |
+| 240 | M7 finite, outside | 0.86 | 1.38 | 1.82 / 2.83 | |
+| 280 | M6 | 0.46 | 1.05 | 1.41 / 2.73 | |
+| 320 | M6 finite | 0.59 | 1.16 | 1.66 / 2.80 | |
+| 360 | M6.5 | 0.56 | 0.95 | 1.51 / 2.85 | |
+| 400 | M6.5 finite | 0.92 | 1.33 | 1.83 / 3.14 | Leader and five gateways killed |
+| 440 | M7 finite | 0.55 | 1.08 | 1.62 / 2.83 | |
+| 480 | M7 finite, outside | 0.83 | 1.55 | 1.96 / 3.21 | |
+| 520 | M6 | 0.46 | 0.73 | 1.60 / 3.74 | Leader and a failure domain killed |
+
+| Phase finished, s: median of the quakes (worst) | 50% | 90% | 99% | Up to the 90%, the processes computed, sent, waited for a core, and waited for input |
+|---|--:|--:|--:|---|
+| First alert at the nodes | 0.87 (1.82) | 0.98 (1.93) | 1.32 (2.64) | Associators: 13%, 1%, 5%, 81% |
+| A version has the resident's alarm | 1.22 (3.48) | 1.29 (3.48) | 1.29 (3.48) | Committee: 12%, 1%, 5%, 81% |
+| The resident's gateway begins to deliver it | 1.27 (3.51) | 1.60 (3.54) | 1.86 (3.67) | |
+| Residents alarmed | 1.71 (3.51) | 2.21 (3.86) | 2.84 (4.50) | Chained gateways, four to a core: 12%, 6%, **60%**, 23% |
+
+**The stage that misses is delivery,** by 0.06 s at the median, which is more than the whole miss of 0.05 s, and by 0.84 s at the p99. The decision meets its minimums, and waits for the shaking and not for a processor.
+The median is about half a pass over a core's 32,800 pages, and the gateways' cores were its limit. The slowest 1% spent 1.81 s between gateway and resident, against 0.37 s for the fastest 90%, and 31% of them were on one of the 64 hosts. The hypervisor took 11% of the gateways'
+and the subscribers' hosts, and 2.8% of the segments were retransmitted. What was tried since run 4 is in [gateway-fanout.md](gateway-fanout.md): one loop that encrypts a batch saves 9% of a write, and other orders gain 0.01 to 0.02 s, which are both within the noise of a run.
+The rest of a write is the kernel and OpenSSL. More gateway cores would meet the minimum, but the target is stated for 64, so I did not rerun with more. The killed domain is slower than in run 4, probably in part because simulated pages now close their lost sockets
+at once, as browsers do. That was not separated.
+
+The catalog kept up. Half of the storm's 120,270 picks were stored within 4.4 s and 99% within 12.5 s, but 45 took over 60 s, and the last 84 s. Those were not traced; nodes also have Wi-Fi dropouts of 20 s on average. A poll of the public map
+every 2 s never took over 0.52 s, and the map had half of the sites 11 to 17 s after a large quake's first P wave, which includes the S wave's way across the city.
+
+The run cost 343 core-hours. After it, one repair changed the warning's path: a late update had shortened the time for which its pick is offered to returning aggregators.
