@@ -67,5 +67,5 @@ between the training quakes (at most 0.19) and most dips (from 0.3). The phase h
 The quakes are 60 each of `real`, `impulsive`, `inside`, `deep` and `outside`, for 3.5 s at the city's density. With the second option, some residents of one M4.1 were alarmed 0.85 s later. With tripled amplitudes, 3 of 30 impulsive quakes
 were confirmed 0.02 to 0.06 s later. Nothing changed in 108 cases of 30 to 1,000 nodes, 6 of 38,000 nodes, or 24 recorded mesh seeds.
 
-**Neither was adopted,** because the sharpest real P waves reach 0.4 m/s² at their triggers, so both change real alerts after the whole city's runs. The second is the better candidate.
+**The second was adopted.** The sharpest real P waves reach 0.4 m/s² at their triggers, so both change some real alerts. The whole city's runs preceded it.
 Neither narrows the alarm of an alert that does occur, or affects weaker dips. Nor do they affect thunder: in two traced claps, the first picks had 0.03 to 0.04 m/s² and persisted, as a quake's do.

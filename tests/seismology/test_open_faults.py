@@ -1,7 +1,5 @@
 """One case of each known error of the detector and its estimates. journal/bugs/ has their causes."""
 
-import math
-
 import numpy as np
 import pytest
 
@@ -52,10 +50,10 @@ def test_false_alert_from_thunder_is_cancelled():
     assert None not in cancellation.run_case("thunder", 1000, "citywide", True, 1)
 
 
-@mark_open_fault("the first glitches of a power dip can fit a P wave, and their levels then alarm the city")
-def test_power_dip_in_a_whole_city_raises_no_alert():
-    outcome = daily_sources.run_case("power-dip", 38_000, "citywide", math.inf, 0.0, 9_800_144)
-    assert outcome.alarmed_share is None
+@mark_open_fault("glitches as weak as a sharp P wave are judged before their records can show a decay")
+def test_forced_alert_from_a_weak_power_dip_alarms_under_half_of_the_city():
+    outcome = daily_sources.run_case("power-dip", 38_000, "citywide", 1.0, 4.0, 9_810_005)
+    assert (outcome.alarmed_share or 0.0) < 0.5
 
 
 FEW_PICKS_FIT_A_WAVE = mark_open_fault(

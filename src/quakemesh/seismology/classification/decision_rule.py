@@ -12,6 +12,7 @@ import numpy as np
 from quakemesh.seismology.association.site_map import SMALL_SITE_COUNT
 from quakemesh.seismology.classification import gates, timing
 from quakemesh.seismology.classification.features import CandidateContext, compute_features
+from quakemesh.seismology.classification.impulses import may_be_impulse
 from quakemesh.seismology.classification.model import CODA_FEATURE_NAME, CODA_WEIGHTS_PATH, Model, load_model
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 
@@ -27,6 +28,8 @@ _AGES_S = (0.3, 1.0)
 # No feature of the model describes the S wave. Among few sites, a false trigger seldom has its time.
 _LOG_ODDS_PER_S_SITE = 1.5
 _S_SITE_COUNT_MAX = 3
+# Nor does one describe the amplitude before the first update. A sharp P wave gains this much in about 40 ms.
+_IMPULSE_LOG_ODDS_PENALTY = 4.0
 
 CODA_LOG_ODDS_GAIN_MAX = 5.0
 """The coda weights rest on fewer cases of noise, so their gain has a limit that fades with the coda."""
@@ -81,6 +84,8 @@ def compute_log_odds(context: CandidateContext) -> tuple[float, Verdict]:
     if context.sites.live_site_count <= SMALL_SITE_COUNT:
         s_site_count = timing.count_s_wave_sites(context.sites, context.picks, context.candidate)
         log_odds += _LOG_ODDS_PER_S_SITE * min(s_site_count, _S_SITE_COUNT_MAX)
+    if may_be_impulse(context):
+        log_odds -= _IMPULSE_LOG_ODDS_PENALTY
     return log_odds, noise_class
 
 
