@@ -441,4 +441,39 @@ at once, as browsers do. That was not separated.
 The catalog kept up. Half of the storm's 120,270 picks were stored within 4.4 s and 99% within 12.5 s, but 45 took over 60 s, and the last 84 s. Those were not traced; nodes also have Wi-Fi dropouts of 20 s on average. A poll of the public map
 every 2 s never took over 0.52 s, and the map had half of the sites 11 to 17 s after a large quake's first P wave, which includes the S wave's way across the city.
 
-The run cost 343 core-hours. After it, one repair changed the warning's path: a late update had shortened the time for which its pick is offered to returning aggregators.
+The run cost 343 core-hours. Three repairs followed it: a late update had shortened the time for which its pick is offered to returning aggregators, an old cancellation could stop a siren after a power cut,
+and [strong power dips](city-false-alerts.md) now need higher odds. The last delayed 3 of 300 quakes at this density.
+
+### The whole city's disaster
+
+Commit `d5861f2`, seed 9601, one run, with power losses of two hosts at 58 and 338 s. It cost 281 core-hours. **It failed `timely`, `no_missed_quake` and `strong_shaking`,** and not for lack of cores, which were saturated for 0.5 s.
+So the answer to the question is no: the delay grows steeply with density on home links, which no run at a tenth of the size had shown. All 367,388 picks arrived, and each quake had one ID.
+
+| Quake | Version with the alarm, p50, s | Alarm, p50 / p99, s | The same at 3,800 nodes (another seed) |
+|---|--:|--:|--:|
+| M7 | **11.13** | 12.82 / 17.71 | 2.46 / 2.95 |
+| M5.8 | 5.06 | 5.74 / 8.09 | 4.03 / 5.27 |
+| M4.9 | 2.37 | 3.30 / 4.14 | 3.46 / 4.44 |
+| M5.2 | 3.19 | 4.47 / 5.80 | 3.23 / 9.96 |
+| M4.5 | 2.24 | 3.27 / 4.62 | 4.72 / 5.17 |
+| M6 | 2.84 | 3.98 / 5.64 | 2.17 / 3.16 |
+| M4.7 | 6.80 | 7.45 / 8.64 | 2.30 / 5.84 |
+| M5 | 3.07 | 4.02 / 5.46 | 2.19 / 3.09 |
+
+The M7's first proposal left after 0.44 s and the leader's request after 0.64 s, but its certificate took until 2.90 s, and reached a gateway at 3.81 s. Two alerts were late (3.7 and 6.6 s after their qualifying picks), 1,502 nodes were not warned,
+23,556 warnings and 19,052 alarms were late, and every surviving receiver heard the M7's alarm after its S wave. Of 234 million datagrams, 25% were relay requests, 17% probes and 16% path challenges.
+It was found in the last hour before the release, and is not repaired.
+
+### One machine
+
+Three alternating runs each, on 32 cores, with 3,000 nodes and 100,000 subscribers unless stated. The host was contended in most. The release 07bd3b8 has the older stand-in.
+
+| Comparison | Before | After |
+|---|---|---|
+| 07bd3b8 and `a6bc298`, new seed 52417, six quakes: p50; p99, s | 1.80, 1.87, 2.27; 5.07, 3.68, 4.92 | 1.46, 1.75, 1.39; 2.17, 3.32, 2.19 |
+| Its two point sources: p99, s | 5.39, 3.56, 6.52 | 2.22, 3.50, 2.56 |
+| Alarmed after the S wave, of 552,128 | 24,057; 15,864; 57,438 | 3,239; 11,757; 2,721 |
+| Runs that passed | 0 | 2; the second had two warnings of over 2 s |
+| `c0a36f5` and `0a0df7e`, 1,000 nodes, seed 63029, six quakes: first P to the first subscriber, p50; worst, s | 1.00, 1.01, 1.08; 1.10, 1.11, 1.15 | 0.59, 0.60, 0.60; 0.65, 0.66, 0.68 |
+
+The aims were p50 1.3 s (missed), p99 3.0 s (met twice) and 1.6 s for point sources (missed). On one machine the decision is what remains: the version with the alarm took p50 1.26 to 1.60 s, and its delivery 0.13 to 0.18 s.
