@@ -111,7 +111,7 @@ The recall on real picks files is [repaired](../separation-score.md#real-swarms)
 | Two simultaneous quakes in a city's picks file get a third ID | 2 of 24 | 4 of 24, with the earlier weights too | |
 | Alerts near a burst with under three true picks | 11 of 4,614 | 20 of 9,747 | [2 ms of mean latency](burst-ahead-of-a-quake.md#a-burst-among-the-picks) |
 | A network within 1 km misses a quake: under intensity IV; from IV | 48 of 101; 0 of 199 | 55 of 87; 1 of 213 | Such shaking is that of a bus |
-| Late stations: quakes late; noise that alerts | 0 of 24; 19 of 240 | 0 of 24; 10 of 240 | [Ignoring them doubles the false alerts](silent-witness-cannot-pick.md#late-witnesses-against-late-picks-open) |
+| Late stations: quakes late; noise that alerts | 0 of 24; 19 of 240 | 0 of 24; 10 of 240 | [Ignoring them doubles the false alerts](silent-witness-cannot-pick.md) |
 | Ten keys forge a wave among 20, 40, 100 and 200 nodes, of 50 | 49, 50, 14, 0 | 50, 50, 12, 0 | The deadline of a sparse network |
 | Healing merges two quakes; keeps a duplicate apart | 95 of 235; 31 of 241 | 113 of 244; 30 of 231 | Each costs the other |
 | Real magnitudes within 0.4: all; with a node within 10 km* | 46%; 58% | 86 of 145; 28 of 41 | [More are too high](../magnitude.md#the-coda-lowered-the-last-magnitude) |
