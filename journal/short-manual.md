@@ -13,7 +13,7 @@ The benchmarks had 89 entry points, in three styles of invocation.
 | Move the mesh's timers into docstrings | The constants already stand there with their reasons. Not tried. |
 | Keep what a user or a new engineer acts on, and move timers and earlier figures to the journal | Chosen |
 
-The manual now has 28 pages and about 29,000 words, and the README 480. About 16,000 words of rules and figures went to [details](details), and about 4,000 to the files of their subjects, so a third of the cut is a move.
+The manual now has 28 pages and about 29,000 words, and the README 500. About 16,000 words of rules and figures went to [details](details), and about 4,000 to the files of their subjects, so a third of the cut is a move.
 `limits.md` has all limits, and `performance.md` the measurements. A rate of an open bug that was not measured again keeps a dagger instead of being dropped, since a limit without its rate says little.
 
 A review that followed the new pages and compared them with the old ones found five wrong statements, among them an example that no longer parsed, and about twenty lost facts, such as the gateways' sizing. They were restored.

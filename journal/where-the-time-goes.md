@@ -474,6 +474,8 @@ Three alternating runs each, on 32 cores, with 3,000 nodes and 100,000 subscribe
 | Its two point sources: p99, s | 5.39, 3.56, 6.52 | 2.22, 3.50, 2.56 |
 | Alarmed after the S wave, of 552,128 | 24,057; 15,864; 57,438 | 3,239; 11,757; 2,721 |
 | Runs that passed | 0 | 2; the second had two warnings of over 2 s |
+| 07bd3b8 and `1669618`, seed 41001, three quakes: p50; p99, s | 2.54, 2.16, 2.10; 4.74, 4.30, 3.90 | 1.80, 1.63, 1.58; 2.85, 2.51, 2.27 |
+| Alarmed after the S wave, of 277,320; runs that passed | 5,474; 22,850; 16,446; none | 377; 92; 100; all |
 | `c0a36f5` and `0a0df7e`, 1,000 nodes, seed 63029, six quakes: first P to the first subscriber, p50; worst, s | 1.00, 1.01, 1.08; 1.10, 1.11, 1.15 | 0.59, 0.60, 0.60; 0.65, 0.66, 0.68 |
 
-The aims were p50 1.3 s (missed), p99 3.0 s (met twice) and 1.6 s for point sources (missed). On one machine the decision is what remains: the version with the alarm took p50 1.26 to 1.60 s, and its delivery 0.13 to 0.18 s.
+The aims were p50 1.3 s (missed), p99 3.0 s (met in five runs of six) and 1.6 s for point sources (missed). The three quakes took p50 1.46 to 1.68 s at `cf51474`, on another day, so they have not become faster since, and may be slower. On one machine the decision is what remains: with the new seed, the version with the alarm took p50 1.26 to 1.60 s, and its delivery 0.13 to 0.18 s.
