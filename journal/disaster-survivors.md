@@ -46,6 +46,8 @@ Gateways as the spare relays would need no new list, but a city's survivors woul
 | Virtual time, 3,800 nodes, seed 8202, two quakes | Passes. |
 | Real processes, 3,800 nodes, 30 on a core, seed 8202, two real power losses (11af8cb) | Nobody unwarned, and no late alarm. **Four warnings took 2.2 to 3.2 s,** so it still fails. The earlier run had 63 nodes on a core, and the two gains were not separated. |
 | Real processes, 1,000 nodes, 100 on a core, new seed (ef23e558), stopped after four quakes | Nobody unwarned, and no late alarm. **43 warnings took 2.0 to 3.1 s,** 35 of them in the main shock. |
+| Real processes, 300 nodes, 30 on a core, new seed (1669618d) | **Passes every check** in all eight quakes. |
+| Real processes, 38,000 nodes | [Fails badly](bugs/disaster-at-city-density.md). |
 
 Those four warnings were in two cells that had lost all three default aggregators and all three relays, and the certificates were emergency ones. One cell had lost all six spares too, as about a tenth of such cells do
 when 68% of the nodes fail. In the other, three or four spares ran, and the other survivors had the alert within 1.3 s. The records have no datagrams, so the waits were not traced. A longer list of spares was not tried.
