@@ -462,7 +462,7 @@ So the answer to the question is no: the delay grows steeply with density on hom
 
 The M7's first proposal left after 0.44 s and the leader's request after 0.64 s, but its certificate took until 2.90 s, and reached a gateway at 3.81 s. Two alerts were late (3.7 and 6.6 s after their qualifying picks), 1,502 nodes were not warned,
 23,556 warnings and 19,052 alarms were late, and every surviving receiver heard the M7's alarm after its S wave. Of 234 million datagrams, 25% were relay requests, 17% probes and 16% path challenges.
-It was found in the last hour before the release, and is not repaired.
+It was found in the last hour before the release, and is not repaired. [The trace](bugs/disaster-at-city-density.md) has the probable cause.
 
 ### One machine
 
