@@ -1,5 +1,6 @@
 """Web Push with only the files that `network create` and `enroll` write."""
 
+import shutil
 import time
 
 import aiohttp
@@ -37,6 +38,18 @@ async def enroll_gateway(organizer, name):
     return read_gateway_config(organizer.root / name / "gateway.toml").push
 
 
+def publish_to_gateways(organizer, *names):
+    organizer.register_members(*NODE_IDS[:5])
+    organizer.publish_roster()
+    for name in names:
+        shutil.copy(organizer.directory / "roster.bin", organizer.root / name)
+
+
+def run_network_catalog(organizer):
+    config = read_toml(organizer.directory / "catalog.toml", CatalogConfig)
+    return run_server(run_catalog(config), organizer.network.settings.catalog_url)
+
+
 async def test_gateways_share_one_key_that_outlasts_a_rotation_and_a_restore(organizer):
     first = await enroll_gateway(organizer, "first")
     organizer.register_members(*NODE_IDS[:5])
@@ -46,7 +59,6 @@ async def test_gateways_share_one_key_that_outlasts_a_rotation_and_a_restore(org
     organizer.restore_backup(organizer.root / "network.backup", lost_directory / "roster.bin")
     second = await enroll_gateway(organizer, "second")
     assert VapidSigner(first).public_key == VapidSigner(second).public_key
-    assert first.catalog_token == second.catalog_token
     assert second.key_file.stat().st_mode & 0o077 == 0
 
 
@@ -62,7 +74,6 @@ async def test_used_code_and_public_key_reveal_no_push_credentials(organizer):
             plaintext = SecretBox(secret).decrypt(await reply.read())
     push = read_gateway_config(organizer.root / "gateway/gateway.toml").push
     assert push.key_file.read_bytes() not in plaintext
-    assert push.catalog_token.encode() not in plaintext
 
 
 async def test_node_gets_no_push_credentials(organizer):
@@ -89,8 +100,7 @@ async def test_enrollment_keeps_another_push_key(organizer):
 
 async def test_settings_that_are_appended_by_hand_work_beside_the_generated_ones(organizer):
     enrolled, token = await enroll_gateway(organizer, "gateway"), "a-token-made-by-hand"
-    organizer.register_members(*NODE_IDS[:5])
-    organizer.publish_roster()
+    publish_to_gateways(organizer, "gateway")
     catalog_file, gateway_file = organizer.directory / "catalog.toml", organizer.root / "gateway/gateway.toml"
     catalog_file.write_text(f'{catalog_file.read_text()}gateway_token = "{token}"\n')
     table = f'key_file = "vapid.pem"\ncontact = "mailto:a@example.org"\ncatalog_token = "{token}"'
@@ -101,9 +111,51 @@ async def test_settings_that_are_appended_by_hand_work_beside_the_generated_ones
     assert configured.catalog_token == token
     async with run_server(run_catalog(read_toml(catalog_file, CatalogConfig)), enrolled.catalog_url):
         assert await read_subscriptions(configured) == await read_subscriptions(enrolled) == []
+        assert await read_subscriptions(replace(configured, mesh=None)) == []
 
 
-async def test_subscriptions_cross_the_internet_encrypted_without_tls(organizer):
+async def test_chained_gateway_without_a_token_is_refused_with_the_cause(organizer):
+    await enroll_gateway(organizer, "gateway")
+    (path := organizer.root / "gateway/gateway.toml").write_text(
+        f'[upstream]\nurls = ["http://127.0.0.1:1"]\nnetwork_key = "{organizer.network.settings.network_key}"'
+    )
+    with pytest.raises(InputError, match=r"push\.toml: a chained gateway needs the catalog's gateway_token"):
+        read_gateway_config(path)
+
+
+async def test_only_unrevoked_gateways_read_or_change_subscriptions(organizer):
+    kept, stolen = [await enroll_gateway(organizer, name) for name in ("kept", "stolen")]
+    publish_to_gateways(organizer, "kept", "stolen")
+    subscription = Device("https://push.example.org/resident").subscription
+    async with run_network_catalog(organizer):
+        await SubscriptionStore(stolen).save_subscription(PushSubscription(**subscription))
+    organizer.run_command("revoke", "stolen")
+    organizer.rotate_key("network.backup")
+    node = replace(kept, mesh=replace(kept.mesh, key_file=organizer.root / NODE_IDS[0] / "member.key"))
+    # Earlier releases gave every gateway the token in this file.
+    (organizer.directory / "gateway.token").write_text(shared_token := "the-token-of-all-gateways")
+    async with run_network_catalog(organizer):
+        for config in (stolen, node, replace(stolen, mesh=None, catalog_token=shared_token)):
+            with pytest.raises(aiohttp.ClientResponseError, match="401"):
+                await read_subscriptions(config)
+            with pytest.raises(aiohttp.ClientResponseError, match="401"):
+                await SubscriptionStore(config).delete_subscription(subscription["endpoint"])
+        # It has not received the rotated roster yet, and its push.toml is of an earlier release.
+        assert await read_subscriptions(replace(kept, catalog_token=shared_token)) == [subscription]
+
+
+async def test_gateway_reads_subscriptions_once_it_has_its_first_roster(organizer):
+    store = SubscriptionStore(await enroll_gateway(organizer, "gateway"))
+    publish_to_gateways(organizer)
+    async with run_network_catalog(organizer):
+        with pytest.raises(aiohttp.ClientError, match=r"cannot read .*roster\.bin"):
+            await anext(store.read_pages([0], 1))
+        shutil.copy(organizer.directory / "roster.bin", organizer.root / "gateway")
+        assert [page async for page in store.read_pages([0], 1)] == [[]]
+
+
+@pytest.mark.parametrize("is_chained", [False, True])
+async def test_subscriptions_cross_the_internet_encrypted_without_tls(organizer, is_chained):
     async def forward_request(request):
         """The header makes the catalog see a client with a public address."""
         body = await request.read()
@@ -115,16 +167,17 @@ async def test_subscriptions_cross_the_internet_encrypted_without_tls(organizer)
         return web.Response(status=response.status, body=content)
 
     config, traffic = await enroll_gateway(organizer, "gateway"), bytearray()
-    organizer.register_members(*NODE_IDS[:5])
-    organizer.publish_roster()
-    catalog = run_catalog(read_toml(organizer.directory / "catalog.toml", CatalogConfig))
+    publish_to_gateways(organizer, "gateway")
+    config = replace(config, catalog_token="a-token-made-by-hand", mesh=None if is_chained else config.mesh)
+    catalog_config = read_toml(organizer.directory / "catalog.toml", CatalogConfig)
+    catalog = run_catalog(replace(catalog_config, gateway_token=config.catalog_token))
     subscription = Device("https://push.example.org/secret-endpoint").subscription
     async with run_server(catalog, config.catalog_url), RawTestServer(forward_request) as proxy:
         remote_config = replace(config, catalog_url=str(proxy.make_url("/")))
         await SubscriptionStore(remote_config).save_subscription(PushSubscription(**subscription))
         assert await read_subscriptions(remote_config) == [subscription]
         with pytest.raises(aiohttp.ClientResponseError, match="401"):
-            await read_subscriptions(replace(remote_config, catalog_token="another-token-of-a-network"))
+            await read_subscriptions(replace(remote_config, mesh=None, catalog_token="another-token"))
         await SubscriptionStore(remote_config).delete_subscription(subscription["endpoint"])
         assert await read_subscriptions(remote_config) == []
     assert b"secret-endpoint" not in traffic and config.catalog_token.encode() not in traffic
@@ -140,6 +193,6 @@ async def test_subscriptions_cross_the_internet_encrypted_without_tls(organizer)
 )
 def test_recorded_authorization_fits_no_other_request(method, path, age_s, message):
     authorization, box = create_authorization("token", "GET", "/a", now := time.time())
-    assert bytes(verify_authorization(["other", "token"], "GET", "/a", now, authorization)) == bytes(box)
+    assert bytes(verify_authorization("token", "GET", "/a", now, authorization)) == bytes(box)
     with pytest.raises(VerificationError, match=message):
-        verify_authorization(["token"], method, path, now + age_s, authorization)
+        verify_authorization("token", method, path, now + age_s, authorization)

@@ -79,7 +79,6 @@ def write_member_config(path: Path, enrollment: EnrollmentResponse) -> None:
             path.with_name(PUSH_FILE_NAME),
             contact=push.contact,
             catalog_url=enrollment.catalog_url,
-            catalog_token=push.catalog_token,
         )
     write_starter_file(
         path,

@@ -39,7 +39,6 @@ class EnrollmentRequest(msgspec.Struct, frozen=True, tag=True):
 
 class PushCredentials(msgspec.Struct, frozen=True):
     key_pem: bytes
-    catalog_token: str
     contact: str
 
 

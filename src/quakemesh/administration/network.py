@@ -26,7 +26,6 @@ from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import encode_signing_key, read_signing_key, write_signing_key
 from quakemesh.protocol.roster import Roster, read_roster
 from quakemesh.protocol.roster_transfer import ROSTER_BYTES_MAX
-from quakemesh.protocol.token_encryption import TOKEN_FILE_NAME
 
 SETTINGS_FILE_NAME = "network.toml"
 KEY_FILE_NAME = "network.key"
@@ -41,7 +40,6 @@ FILE_NAMES = (
     CATALOG_FILE_NAME,
     CATALOG_KEY_FILE_NAME,
     PUSH_KEY_FILE_NAME,
-    TOKEN_FILE_NAME,
 )
 LOCAL_HOSTS = ("localhost", "127.0.0.1")
 

@@ -1,6 +1,5 @@
-"""The secrets that all gateways of a network share for Web Push. Enrollment hands them over."""
+"""The key that all gateways of a network share for Web Push. Enrollment hands it over."""
 
-import secrets
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -10,14 +9,11 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from quakemesh.administration.enrollment_protocol import PushCredentials
 from quakemesh.errors import InputError
 from quakemesh.formats.atomic_file import replace_file
-from quakemesh.protocol.token_encryption import TOKEN_FILE_NAME, read_token_file
 
 PUSH_KEY_FILE_NAME = "vapid.pem"
 
 
 def generate_push_credentials(directory: Path) -> None:
-    # The catalog may run as another user of the same group.
-    replace_file(directory / TOKEN_FILE_NAME, f"{secrets.token_urlsafe(32)}\n".encode(), mode=0o640)
     key_format = (serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
     write_push_key(directory, ec.generate_private_key(ec.SECP256R1()).private_bytes(*key_format))
 
@@ -30,8 +26,7 @@ def write_push_key(directory: Path, key_pem: bytes) -> None:
 
 
 def read_push_credentials(directory: Path, catalog_url: str) -> PushCredentials | None:
-    """Return None unless the network's `directory` has both a push key and a token."""
-    key_file, token = directory / PUSH_KEY_FILE_NAME, read_token_file(directory)
-    if token is None or not key_file.exists():
+    """Return None unless the network's `directory` has a push key."""
+    if not (key_file := directory / PUSH_KEY_FILE_NAME).exists():
         return None
-    return PushCredentials(key_file.read_bytes(), token, f"https://{urlsplit(catalog_url).hostname}")
+    return PushCredentials(key_file.read_bytes(), f"https://{urlsplit(catalog_url).hostname}")

@@ -23,7 +23,7 @@ class CatalogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     operator_token: Annotated[str, msgspec.Meta(min_length=16)] | None = None
     """Accepted in addition to the tokens made by `quakemesh catalog add-operator`."""
     gateway_token: Annotated[str, msgspec.Meta(min_length=16)] | None = None
-    """Lets gateways store residents' push subscriptions. Without it, those requests are refused."""
+    """Lets chained gateways, which have no key in the roster, store residents' push subscriptions."""
     database_url: str | None = None
     """A postgresql:// URL. The default is a SQLite file in `data_directory`."""
     offline_timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 390.0

@@ -14,7 +14,6 @@ from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import ArgumentsT, Database, ResultT
 from quakemesh.catalog.health_check import HealthCheck
 from quakemesh.protocol.roster import Roster
-from quakemesh.protocol.token_encryption import read_token_file
 from quakemesh.protocol.upload_encryption import CatalogKeys
 
 _RECENT_ACTION_COUNT_MAX = 4096
@@ -31,8 +30,6 @@ class Catalog:
         self.roster = roster
         """Replaced when `config.roster_file` gets a higher version."""
         self.keys: CatalogKeys = {}
-        tokens = (config.gateway_token, read_token_file(config.roster_file.parent))
-        self.gateway_tokens = list(filter(None, tokens))
         self.database = database
         self.health_check = HealthCheck(database)
         self.recent_actions: TTLCache[tuple[str, str], None] = TTLCache(

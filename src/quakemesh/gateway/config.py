@@ -189,7 +189,8 @@ class PushConfig(Table, frozen=True):
     key_file: Path
     contact: Annotated[str, msgspec.Meta(pattern=r"\A(mailto:|https://)\S+\Z")]
     catalog_url: HttpUrl
-    catalog_token: str
+    catalog_token: str = ""
+    """The catalog's `gateway_token`, which only a chained gateway needs."""
     alarm_intensity: Intensity = DEFAULT_ALARM_INTENSITY
     shard_count: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 1
     shard_indexes: tuple[int, ...] | None = None
@@ -200,6 +201,8 @@ class PushConfig(Table, frozen=True):
     service_origins: tuple[ServiceOrigin, ...] = _BROWSER_PUSH_SERVICES
     priority_codes: tuple[Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9-]{12,64}\Z")], ...] = ()
     """A resident who subscribes with one of them gets each message before those who did not."""
+    mesh: MeshConfig | None = None
+    """The gateway's own table, which `read_gateway_config` adds. Its key replaces `catalog_token`."""
 
     def __post_init__(self) -> None:
         if not set(self.shard_indexes or ()) <= set(range(self.shard_count)):
@@ -249,10 +252,12 @@ class GatewayConfig(Table, frozen=True):
 def read_gateway_config(path: Path) -> GatewayConfig:
     """Without a `[push]` table, the file that enrollment has written beside `path` applies."""
     config, push_file = read_toml(path, GatewayConfig), path.with_name(PUSH_FILE_NAME)
-    if config.push is not None or not push_file.exists():
+    if config.push is None and not push_file.exists():
         return config
-    push = read_toml(push_file, PushConfig)
+    push, source = (config.push, path) if config.push else (read_toml(push_file, PushConfig), push_file)
+    if config.mesh is None and not push.catalog_token:
+        raise InputError(f"{source}: a chained gateway needs the catalog's gateway_token as catalog_token")
     try:
-        return msgspec.structs.replace(config, push=push)
+        return msgspec.structs.replace(config, push=msgspec.structs.replace(push, mesh=config.mesh))
     except ValueError as error:
-        raise InputError(f"{push_file}: {error}") from error
+        raise InputError(f"{source}: {error}") from error

@@ -18,7 +18,12 @@ from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.operators import require_gateway
 from quakemesh.catalog.schema import push_subscriptions
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.token_encryption import AUTHORIZATION_PREFIX, verify_authorization
+from quakemesh.protocol.token_encryption import (
+    AUTHORIZATION_PREFIX,
+    MEMBER_AUTHORIZATION_PREFIX,
+    verify_authorization,
+    verify_member_authorization,
+)
 
 _PATH = "/v1/push-subscriptions"
 _ITEM_PATH = _PATH + "/{id:[0-9a-f]{32}}"
@@ -36,17 +41,20 @@ class _PageParameters(Parameters, frozen=True):
 
 
 def _authenticate_gateway(handler: Callable[[web.Request, bytes], Awaitable[web.Response]]) -> Handler:
-    """Pass the body to `handler`. Gateways encrypt the exchange; scripts and old ones send a bearer token."""
+    """Pass the body to `handler`. Gateways encrypt the exchange; scripts send a bearer token."""
 
     @functools.wraps(handler)
     async def handle_request(request: web.Request) -> web.Response:
         authorization = request.headers.get("Authorization", "")
-        if not authorization.startswith(AUTHORIZATION_PREFIX):
+        if not authorization.startswith((AUTHORIZATION_PREFIX, MEMBER_AUTHORIZATION_PREFIX)):
             require_gateway(request)
             return await handler(request, await request.read())
-        tokens = request.app[CATALOG].gateway_tokens
+        catalog, claim = request.app[CATALOG], (request.method, request.path_qs, time.time(), authorization)
         try:
-            box = verify_authorization(tokens, request.method, request.path_qs, time.time(), authorization)
+            if authorization.startswith(MEMBER_AUTHORIZATION_PREFIX):
+                box = verify_member_authorization(catalog.roster, catalog.keys, *claim)
+            else:
+                box = verify_authorization(catalog.config.gateway_token, *claim)
             body = box.decrypt(await request.read()) if request.method == "PUT" else b""
         except (VerificationError, CryptoError) as error:
             raise web.HTTPUnauthorized(headers={"WWW-Authenticate": "Bearer"}, text=str(error)) from error

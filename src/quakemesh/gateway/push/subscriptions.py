@@ -1,5 +1,6 @@
 """Push subscriptions, and their durable store in the catalog."""
 
+import asyncio
 import enum
 import functools
 import hashlib
@@ -16,7 +17,7 @@ import msgspec
 from nacl.exceptions import CryptoError
 
 from quakemesh.gateway.config import PushConfig
-from quakemesh.protocol.token_encryption import create_authorization
+from quakemesh.gateway.push.authorization import Authorizer
 
 _STORE_PATH = "/v1/push-subscriptions"
 _STORE_TIMEOUT_S = 10.0
@@ -98,7 +99,7 @@ class SubscriptionStore:
 
     def __init__(self, config: PushConfig) -> None:
         self._url = config.catalog_url.rstrip("/") + _STORE_PATH
-        self._token = config.catalog_token
+        self._authorizer = Authorizer(config)
         self._cursor: str | None = None
         self._download_time = -math.inf
         self._download_interval_s = _DOWNLOAD_INTERVAL_S * random.uniform(0.5, 1.0)
@@ -143,7 +144,8 @@ class SubscriptionStore:
         self, method: str, suffix: str, body: bytes | None = None
     ) -> tuple[bytes, str | None]:
         """Return the response's body and cursor."""
-        authorization, box = create_authorization(self._token, method, _STORE_PATH + suffix, time.time())
+        async with asyncio.timeout(_STORE_TIMEOUT_S):
+            authorization, box = await self._authorizer.create_header(method, _STORE_PATH + suffix)
         async with aiohttp.request(
             method,
             self._url + suffix,
@@ -156,4 +158,6 @@ class SubscriptionStore:
         try:
             return box.decrypt(content) if method == "GET" else b"", response.headers.get("Change-Cursor")
         except CryptoError as error:
-            raise aiohttp.ClientPayloadError("the response is not encrypted with catalog_token") from error
+            raise aiohttp.ClientPayloadError(
+                "the response is not encrypted with the request's key"
+            ) from error
