@@ -19,7 +19,7 @@ from quakemesh.errors import VerificationError
 from quakemesh.protocol.frames import Frame
 from quakemesh.protocol.messages import Message
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 MESSAGE_DATAGRAM_BYTES_MAX = 1380
 DATAGRAM_BYTES_MAX = 1432
 """Leaves room for a relay's frame around a message. With the UDP and IPv6 headers, this is 1,480 bytes."""
