@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from quakemesh.administration.join.applications import APPLICATIONS_SCHEMA, ApplicationTable
+from quakemesh.administration.join.applications import APPLICATIONS_SCHEMA, ERASURES_SCHEMA, ApplicationTable
 from quakemesh.errors import InputError
 from quakemesh.protocol.key_chain import VERSIONS_PER_KEY
 from quakemesh.protocol.roster import Address, Member
@@ -44,6 +44,7 @@ _SCHEMA_UPGRADES = (
     "CREATE TABLE IF NOT EXISTS flags (name TEXT PRIMARY KEY, value INTEGER NOT NULL)",
     "CREATE TABLE IF NOT EXISTS entries_added_after_restore (entry TEXT NOT NULL)",
     APPLICATIONS_SCHEMA,
+    ERASURES_SCHEMA,
 )
 
 
@@ -211,6 +212,13 @@ class Registry:
 
     def save_reset_pending(self, is_pending: bool) -> None:
         self._save_flag("reset_pending", is_pending)
+
+    def has_second_disk(self) -> bool:
+        """Return whether the copies of the applications have ever been on another disk."""
+        return self._get_flag("second_disk")
+
+    def record_second_disk(self) -> None:
+        self._save_flag("second_disk", True)
 
     def get_version_min(self) -> int:
         """Return the lowest roster version that may be published after the last restore, or 0."""

@@ -29,7 +29,10 @@ CREATE TABLE IF NOT EXISTS applications (
     rejected_time REAL,
     submission TEXT NOT NULL
 )"""
+ERASURES_SCHEMA = "CREATE TABLE IF NOT EXISTS erased_applications (node_id TEXT PRIMARY KEY)"
 
+_TEXT_LENGTHS_MAX = {"name": 100, "contact": 254, "note": 500}
+"""As submitted. Sanitizing can lengthen a text."""
 _ID_BYTES = 5
 _JOINERS = "\N{ZERO WIDTH NON-JOINER}\N{ZERO WIDTH JOINER}"
 _STATE_EXPRESSION = """CASE WHEN node_id IN (SELECT node_id FROM members) THEN 'approved'
@@ -39,12 +42,12 @@ State = Literal["pending", "approved", "rejected"]
 
 
 class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    name: Annotated[str, msgspec.Meta(max_length=100)]
-    contact: Annotated[str, msgspec.Meta(max_length=254)]
+    name: str
+    contact: str
     latitude: Latitude
     longitude: Longitude
     elevation_m: Annotated[float, msgspec.Meta(ge=ELEVATION_M_MIN, le=ELEVATION_M_MAX)] | None = None
-    note: Annotated[str, msgspec.Meta(max_length=500)] = ""
+    note: str = ""
 
 
 class Application(msgspec.Struct, frozen=True):
@@ -64,7 +67,14 @@ def decode_submission(body: bytes) -> Submission:
         submission = msgspec.json.decode(body, type=Submission)
     except msgspec.DecodeError as error:
         raise ValueError(str(error)) from error
-    texts = {name: _sanitize_text(getattr(submission, name)) for name in ("name", "contact", "note")}
+    for name, length_max in _TEXT_LENGTHS_MAX.items():
+        if (length := len(getattr(submission, name))) > length_max:
+            raise ValueError(f"{name} has {length} characters; expected a length <= {length_max}")
+    return sanitize_submission(submission)
+
+
+def sanitize_submission(submission: Submission) -> Submission:
+    texts = {name: _sanitize_text(getattr(submission, name)) for name in _TEXT_LENGTHS_MAX}
     for name in ("name", "contact"):
         if not texts[name]:
             raise ValueError(f"{name} is empty")
@@ -133,6 +143,14 @@ class ApplicationTable:
 
     def delete_applications(self, node_ids: Iterable[str]) -> None:
         self._connection.executemany("DELETE FROM applications WHERE node_id = ?", zip(node_ids))
+
+    def erase_applications(self, node_ids: set[str]) -> None:
+        """Keep their IDs, so that no copy restores them."""
+        self.delete_applications(node_ids)
+        self._connection.executemany("INSERT OR IGNORE INTO erased_applications VALUES (?)", zip(node_ids))
+
+    def list_erased_ids(self) -> set[str]:
+        return {node_id for (node_id,) in self._connection.execute("SELECT node_id FROM erased_applications")}
 
     def _select_applications(self, condition: str, parameter: str | bytes) -> list[Application]:
         rows = self._connection.execute(

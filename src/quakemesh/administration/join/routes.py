@@ -14,7 +14,7 @@ import quakemesh.web
 from quakemesh.administration.join.applications import ApplicationLimitError, Submission, decode_submission
 from quakemesh.administration.join.boot_file import BOOT_FILE_NAME, CODE_PLACEHOLDER, format_boot_file
 from quakemesh.administration.join.config import JoinConfig
-from quakemesh.administration.join.copies import save_copy
+from quakemesh.administration.join.copies import get_copy_directory, save_copy
 from quakemesh.administration.join.review import get_application
 from quakemesh.administration.network import Network
 from quakemesh.errors import InputError
@@ -117,7 +117,7 @@ class _JoinPage:
         self._take_quota(get_client_network(request), config.client_applications_per_hour)
         try:
             async with self._write_lock:
-                node_id = await asyncio.to_thread(self._save_submission, submission, config)
+                node_id = await asyncio.to_thread(self._save_submission, submission)
         except ApplicationLimitError:
             _logger.warning("refused an application: approve or reject the pending ones")
             raise web.HTTPServiceUnavailable(text="too many applications await review; try later") from None
@@ -140,10 +140,12 @@ class _JoinPage:
         for bucket in buckets:
             bucket.take_token(now)
 
-    def _save_submission(self, submission: Submission, config: JoinConfig) -> str:
+    def _save_submission(self, submission: Submission) -> str:
         with self._network.open_registry("registrar") as registry:
             application = get_application(registry, registry.applications.add_submission(submission))
-        save_copy(config.copy_directory, application)
+            registry.commit_changes()
+            directory = get_copy_directory(self._network, registry)
+        save_copy(directory, application)
         return application.node_id
 
 

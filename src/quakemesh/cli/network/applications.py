@@ -7,7 +7,7 @@ import typer
 
 from quakemesh.administration.join import review
 from quakemesh.administration.join.applications import Application, State
-from quakemesh.administration.join.copies import delete_copies
+from quakemesh.administration.join.copies import delete_copies, erase_on_both_disks, get_copy_directory
 from quakemesh.administration.network import Network
 from quakemesh.cli.network.options import (
     AllowDistant,
@@ -90,7 +90,8 @@ def reject_applications(
     applications = _select_applications(network, node_ids, selection_file, selects_all)
     with network.open_registry() as registry:
         rejected_ids = [application.node_id for application in applications]
-        delete_copies(network, review.reject_applications(registry, rejected_ids))
+        if deleted_ids := review.reject_applications(registry, rejected_ids):
+            delete_copies(get_copy_directory(network, registry), deleted_ids)
     print(f"Applications rejected: {len(applications)}. `applications --state rejected` lists them.")
 
 
@@ -103,9 +104,8 @@ def erase_applications(
         raise InputError("expected node IDs or --file")
     applications = _select_applications(network, node_ids, selection_file, False)
     with network.open_registry() as registry:
-        erased_ids = [application.node_id for application in applications]
-        registry.applications.delete_applications(erased_ids)
-        delete_copies(network, erased_ids)
+        erased_ids = {application.node_id for application in applications}
+        erase_on_both_disks(get_copy_directory(network, registry), registry, erased_ids)
         registry.log_action(f"erase {len(applications)} applications")
     print(f"Applications erased: {len(applications)}. Earlier backups still hold them.")
 

@@ -8,6 +8,7 @@ from nacl.signing import SigningKey
 
 from quakemesh.administration.backup import PASSPHRASE_LENGTH_MIN, restore_backup, write_backup
 from quakemesh.administration.invitations import cancel_unused_codes
+from quakemesh.administration.join.copies import restore_copies
 from quakemesh.administration.network import Network
 from quakemesh.administration.publication import publish_new_key, publish_roster
 from quakemesh.cli.network.options import Directory, refuse_existing_file
@@ -43,6 +44,7 @@ def restore_directory(
         )
     passphrase = typer.prompt("Passphrase", hide_input=True)
     network = restore_backup(backup_file, passphrase, roster_file, directory, keeps_codes)
+    restore_copies(network)
     print(f"Restored network {network.settings.network_key} in {directory.resolve()}")
     print("Next: check `quakemesh network list`, and repeat the imports and revocations that it lacks.")
     print("Repeat any later edits of network.toml and catalog.toml, such as gateway_urls and gateway_token.")
