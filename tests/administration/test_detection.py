@@ -55,6 +55,15 @@ def test_quarantine_that_leaves_no_quorum_needs_confirmation(organizer):
     assert "Too few nodes" in organizer.run_command("quarantine", "site-1", standard_input="y\n")
 
 
+@pytest.mark.parametrize("distant_count", [2, 4])
+def test_quarantine_that_leaves_one_town_without_a_quorum_needs_confirmation(organizer, distant_count):
+    rows = [f"far-{index},far-{index},38.2{index},-122.2,0\n" for index in range(distant_count)]
+    organizer.import_members("node_id,site_id,latitude,longitude,elevation_m\n" + "".join(rows))
+    organizer.register_members(*NODE_IDS[:5], *(f"far-{index}" for index in range(distant_count)))
+    assert "Too few nodes" not in organizer.run_command("quarantine", "site-0")
+    assert "a quake near home-" in organizer.run_command("quarantine", "site-1", standard_input="y\n")
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [

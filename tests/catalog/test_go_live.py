@@ -1,5 +1,6 @@
 """`quakemesh catalog go-live-report`."""
 
+import contextlib
 import json
 import re
 import time
@@ -54,15 +55,19 @@ def write_quakeml(path, quakes):
     catalog.write(path, "QUAKEML")
 
 
-async def run_report(network, node_indexes, *options, noise_m_s2=0.002):
-    """Return the page, and the cells of each table row."""
+async def run_report(network, node_indexes, *options, noise_m_s2=0.002, can_warn=True):
+    """Return the page, and the cells of each table row below the requirements."""
     for node_index in node_indexes:
-        await network.upload_records(node_index, health=Health(noise_m_s2=noise_m_s2))
+        await network.upload_records(node_index, health=Health(noise_m_s2=noise_m_s2, has_siren=True))
     path = network.directory / "report.html"
-    run_catalog_command(network.config, "go-live-report", path, "--cells", 1, *options)
+    with contextlib.nullcontext() if can_warn else pytest.raises(AssertionError, match="do not go live"):
+        run_catalog_command(network.config, "go-live-report", path, "--cells", 1, *options)
     assert path.stat().st_mode & 0o077 == 0
     page = path.read_text()
-    return page, [re.findall("<td>(.*?)</td>", row) for row in re.findall("<tr>(<td>.*?)</tr>", page)]
+    return page, [
+        re.findall("<td>(.*?)</td>", row)
+        for row in re.findall("<tr>(<td>.*?)</tr>", page.partition("Alerts so far")[2])
+    ]
 
 
 @pytest.mark.parametrize("write_file", [write_geojson, write_quakeml])
@@ -166,6 +171,7 @@ def test_only_earthquakes_are_references(tmp_path, write_file, event_type, expec
 async def test_narrow_terminal_truncates_no_cell(sqlite_network, tmp_path, monkeypatch):
     monkeypatch.setenv("COLUMNS", "60")
     network, event_id = sqlite_network, "38nn93rlvkseorg"
+    network.ingest_health(range(1, 12), Health(has_siren=True))
     await network.upload_records(0, certificates=(network.build_certificate(event_id),))
     assert event_id in run_catalog_command(
         network.config, "go-live-report", tmp_path / "r.html", "--cells", 1
@@ -173,14 +179,14 @@ async def test_narrow_terminal_truncates_no_cell(sqlite_network, tmp_path, monke
 
 
 async def test_three_nodes_miss_every_quake_and_a_fourth_helps(sqlite_network):
-    _, rows = await run_report(sqlite_network, (0, 3, 9))
+    _, rows = await run_report(sqlite_network, (0, 3, 9), can_warn=False)
     assert [row[1] for row in rows[:3]] == ["0 of 1"] * 3
     assert rows[3][0] == "A"
     assert int(rows[3][2]) > 0
 
 
 async def test_reported_noise_hides_a_weak_quake(sqlite_network):
-    _, rows = await run_report(sqlite_network, range(12), noise_m_s2=2.0)
+    _, rows = await run_report(sqlite_network, range(12), noise_m_s2=2.0, can_warn=False)
     assert rows[0][:2] == ["Generated M4", "0 of 1"]
 
 

@@ -3,11 +3,14 @@
 A quarantine belongs to the building: it also covers a replacement device, and ends for a node that moves.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+
+import numpy as np
 
 from quakemesh.administration.registry import Registry
 from quakemesh.errors import InputError
-from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
+from quakemesh.seismology.coverage import COVERAGE_RADIUS_KM, DETAILED_AREA_DEGREES, CoverageModel
+from quakemesh.seismology.types import StationTable
 
 
 def quarantine_sites(registry: Registry, site_ids: Sequence[str], reason: str) -> list[str]:
@@ -34,12 +37,24 @@ def release_sites(registry: Registry, site_ids: Sequence[str]) -> None:
     registry.log_action(f"release {', '.join(site_ids)}")
 
 
-def can_form_quorum(registry: Registry, excluded_site_ids: Sequence[str] = ()) -> bool:
-    """Return whether the enrolled nodes outside quarantine are enough for an alert, whatever their layout."""
-    site_ids = [
-        member.station.site_id
+def find_lost_quorum(registry: Registry, site_ids: Collection[str]) -> str | None:
+    """Return the ID of an enrolled node whose area has a quorum only while `site_ids` count."""
+    stations = [
+        member.station
         for member in registry.list_roster_members()
-        if not (member.is_gateway or member.is_revoked or member.is_quarantined)
-        and member.station.site_id not in excluded_site_ids
+        if not (member.is_gateway or member.is_revoked)
     ]
-    return len(site_ids) >= QUORUM_NODE_COUNT and len(set(site_ids)) >= QUORUM_SITE_COUNT
+    table, other_ids = StationTable.from_stations(stations), registry.get_quarantined_sites() - set(site_ids)
+    before, after = (
+        CoverageModel(table, np.flatnonzero([station.site_id not in excluded_ids for station in stations]))
+        for excluded_ids in (other_ids, other_ids.union(site_ids))
+    )
+    areas = {
+        (station.latitude // DETAILED_AREA_DEGREES, station.longitude // DETAILED_AREA_DEGREES): station
+        for station in stations
+    }
+    for station in areas.values():
+        circle = (station.latitude, station.longitude, COVERAGE_RADIUS_KM)
+        if not after.has_quorum_within(*circle) and before.has_quorum_within(*circle):
+            return station.node_id
+    return None

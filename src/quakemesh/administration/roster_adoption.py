@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from quakemesh.administration.positions import round_position
-from quakemesh.administration.quarantine import can_form_quorum
+from quakemesh.administration.quarantine import find_lost_quorum
 from quakemesh.administration.registry import Entry, Registry, RestoredState, build_gateway_station
 from quakemesh.protocol.roster import Roster
 
@@ -68,7 +68,7 @@ def adopt_superseded_roster(registry: Registry, roster: Roster) -> str:
     state = _build_state(roster, entries, base)
     _adopt_detection_state(registry, roster, base, state)
     omissions = []
-    if (added_ids := registry.get_quarantined_sites() - site_ids) and not can_form_quorum(registry):
+    if (added_ids := registry.get_quarantined_sites() - site_ids) and find_lost_quorum(registry, added_ids):
         registry.save_quarantined_sites(registry.get_quarantined_sites() - added_ids)
         omissions.append(f"quarantine {', '.join(sorted(added_ids))}")
     if base.was_published_live and roster.is_shadow_mode and not registry.is_mode_selected():

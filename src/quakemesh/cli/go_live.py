@@ -34,7 +34,7 @@ def build_report(
     """Print the report's text and tables. Return all of it as HTML, and whether the requirements are met."""
     rng, now, console = np.random.default_rng(seed), time.time(), Console(highlight=False, markup=False)
     quakes = None if reference_file is None else read_reference_quakes(reference_file)
-    sources = {f"Generated M{magnitude:g}": draw_sources(rng, magnitude) for magnitude in MAGNITUDES}
+    sources = {_name_source(magnitude): draw_sources(rng, magnitude) for magnitude in MAGNITUDES}
     if records_directory is not None:
         sources["Real records"] = select_recorded_sources(read_events(records_directory))
     roster = read_roster(config.roster_file, config.network_key)
@@ -51,9 +51,10 @@ def build_report(
         ]
         for name, group in sources.items()
     }
+    largest_trials = trials[_name_source(max(MAGNITUDES))]
     parts = [
         sections.describe_network(record),
-        requirements := check_requirements(survey),
+        requirements := check_requirements(record, largest_trials, config.offline_timeout_s),
         sections.describe_history(record, quakes),
         sections.describe_detection(trials),
         sections.describe_candidates(
@@ -63,6 +64,10 @@ def build_report(
     for section in parts:
         _print_section(console, section)
     return render_page([*map(render_section, parts), render_maps(runner, trials)]), not requirements.rows
+
+
+def _name_source(magnitude: float) -> str:
+    return f"Generated M{magnitude:g}"
 
 
 def _print_section(console: Console, section: sections.Section) -> None:

@@ -60,8 +60,11 @@ class CoverageModel:
 
     def has_distant_quorum(self, latitude: float, longitude: float) -> bool:
         """Return whether a node within `DISTANT_QUORUM_RADIUS_KM` is part of any quorum."""
+        return self.has_quorum_within(latitude, longitude, DISTANT_QUORUM_RADIUS_KM)
+
+    def has_quorum_within(self, latitude: float, longitude: float, radius_km: float) -> bool:
         distances_km = compute_distance_km(latitude, longitude, self._latitude, self._longitude)
-        return any(map(self._is_in_quorum, np.flatnonzero(distances_km <= DISTANT_QUORUM_RADIUS_KM).tolist()))
+        return any(map(self._is_in_quorum, np.flatnonzero(distances_km <= radius_km).tolist()))
 
     def has_any_quorum(self) -> bool:
         return any(map(self._is_in_quorum, range(len(self._latitude))))

@@ -37,11 +37,11 @@ def quarantine_sites(
     """Stop counting the picks of these sites. Their nodes still log, relay and sound alerts."""
     network = Network(directory)
     with network.open_registry() as registry:
-        had_quorum = quarantine.can_form_quorum(registry)
-        is_quorum_lost = had_quorum and not quarantine.can_form_quorum(registry, site_ids)
+        node_id = quarantine.find_lost_quorum(registry, site_ids)
     # Outside the transaction, which would block the registrar until the answer.
-    if is_quorum_lost and not is_confirmed:
-        typer.confirm("Too few nodes would remain to confirm any quake. Quarantine anyway?", abort=True)
+    if node_id is not None and not is_confirmed:
+        question = f"Too few nodes would remain to confirm a quake near {node_id}. Quarantine anyway?"
+        typer.confirm(question, abort=True)
     with network.open_registry() as registry:
         node_ids = quarantine.quarantine_sites(registry, site_ids, reason)
     print(f"Quarantined nodes: {format_ids(node_ids)}. {PUBLICATION_NOTICE}")
