@@ -29,7 +29,23 @@ write_log() {
     [ "$(cat "$1" 2>/dev/null)" = "$2" ] || { printf '%s\n' "$2" >"$1" && sync "$1"; } || true
 }
 
+# A file that a power cut leaves half overwritten must not have a name from which the node enrolls.
+erase_files() {
+    for used_file in "$1"/quakemesh-join*.toml*; do
+        [ ! -f "$used_file" ] || mv "$used_file" "$(mktemp "$1/quakemesh-join.used.XXXXXX")"
+    done
+    sync
+    shred_used_files "$1"
+}
+
+shred_used_files() {
+    for used_file in "$1"/quakemesh-join.used.*; do
+        [ ! -f "$used_file" ] || shred --zero --remove "$used_file"
+    done
+}
+
 for boot_directory; do
+    shred_used_files "$boot_directory"
     log_file=$boot_directory/quakemesh-join.log
     failures=""
     # A browser may name the file "quakemesh-join (1).toml", or append ".txt".
@@ -44,7 +60,7 @@ for boot_directory; do
         systemctl --no-block restart quakemesh-node
         write_log "$log_file" "$output"
         sync
-        shred --zero --remove "$boot_directory"/quakemesh-join*.toml* # Also those of earlier links.
+        erase_files "$boot_directory" # Also those of earlier links.
         exit 0
     done
     if [ -n "$failures" ]; then

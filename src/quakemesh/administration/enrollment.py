@@ -8,7 +8,7 @@ from nacl.signing import SigningKey
 
 from quakemesh.administration.enrollment_protocol import (
     ENROLLMENT_PATH,
-    MESSAGE_BYTES_MAX,
+    RESPONSE_BYTES_MAX,
     EnrollmentRequest,
     EnrollmentResponse,
     derive_code_keys,
@@ -18,6 +18,7 @@ from quakemesh.administration.enrollment_protocol import (
 from quakemesh.administration.push_credentials import write_push_key
 from quakemesh.administration.starter_files import write_starter_file
 from quakemesh.errors import InputError, VerificationError
+from quakemesh.formats.atomic_file import move_file
 from quakemesh.gateway.config import PUSH_FILE_NAME
 from quakemesh.http.client import send_request
 from quakemesh.member.port_probe import find_source_hosts, is_unused_port_open
@@ -25,6 +26,7 @@ from quakemesh.protocol.keys import read_signing_key, write_signing_key
 
 MEMBER_KEY_FILE_NAME = "member.key"
 
+_PENDING_KEY_SUFFIX = ".pending.key"
 # Random, so that nodes behind one router differ, and below the ephemeral range.
 _NODE_PORTS = range(10_000, 32_000)
 
@@ -33,20 +35,32 @@ def draw_node_port() -> int:
     return random.choice(_NODE_PORTS)
 
 
-def ensure_member_key(directory: Path) -> bytes:
+def ensure_member_key(directory: Path, file_name: str = MEMBER_KEY_FILE_NAME) -> bytes:
     """Generate the private key in `directory` unless it exists, and return the public key."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    path = directory / MEMBER_KEY_FILE_NAME
+    path = directory / file_name
     if not path.exists():
         write_signing_key(path, SigningKey.generate())
     return bytes(read_signing_key(path).verify_key)
 
 
 def enroll_member(directory: Path, registrar_url: str, code: str, port: int) -> EnrollmentResponse:
+    """Until it succeeds, a new key belongs to `code`, so that copies of a card enroll with different keys."""
     if not registrar_url.startswith(("http://", "https://")):
         raise InputError(f"the URL is {registrar_url!r}; expected it to start with http:// or https://")
+    if (key_file := directory / MEMBER_KEY_FILE_NAME).exists():
+        return _send_enrollment(key_file, registrar_url, code, port)
+    pending_file = directory / f"{derive_code_keys(code).code_id.hex()}{_PENDING_KEY_SUFFIX}"
+    enrollment = _send_enrollment(pending_file, registrar_url, code, port)
+    move_file(pending_file, key_file)
+    for path in directory.glob(f"*{_PENDING_KEY_SUFFIX}"):
+        path.unlink()
+    return enrollment
+
+
+def _send_enrollment(key_file: Path, registrar_url: str, code: str, port: int) -> EnrollmentResponse:
     code_id, secret = derive_code_keys(code)
-    public_key = ensure_member_key(directory)
+    public_key = ensure_member_key(key_file.parent, key_file.name)
     try:
         # The registrar records the source address, which is IPv6 only for a machine without IPv4.
         ipv4_host, ipv6_host = find_source_hosts(registrar_url)
@@ -58,10 +72,10 @@ def enroll_member(directory: Path, registrar_url: str, code: str, port: int) -> 
         response = send_request(
             registrar_url.rstrip("/") + ENROLLMENT_PATH,
             body,
-            MESSAGE_BYTES_MAX,
+            RESPONSE_BYTES_MAX,
             source_host=ipv4_host or ipv6_host,
         )
-        return unseal_response(secret, response, read_signing_key(directory / MEMBER_KEY_FILE_NAME))
+        return unseal_response(secret, response, read_signing_key(key_file))
     except urllib.error.HTTPError as error:
         raise InputError(f"{registrar_url} refused the enrollment: {error.reason}") from error
     except (OSError, VerificationError) as error:

@@ -22,6 +22,8 @@ from quakemesh.protocol.decoding import decode_untrusted
 
 ENROLLMENT_PATH = "/v1/enrollments"
 MESSAGE_BYTES_MAX = 4096
+RESPONSE_BYTES_MAX = 16_384
+"""An enrollment's response lists up to 255 earlier keys."""
 CODE_ID_BYTES = 16
 
 _ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"  # Crockford's base 32.
@@ -54,6 +56,8 @@ class EnrollmentResponse(msgspec.Struct, frozen=True, tag=True):
     push: PushCredentials | None = None
     """Only for a gateway. It travels as `sealed_push`."""
     sealed_push: bytes = b""
+    earlier_keys: tuple[bytes, ...] = ()
+    """The keys that rotations have replaced, by which a member recognizes its own network."""
 
 
 class CodeKeys(NamedTuple):

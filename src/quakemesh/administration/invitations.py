@@ -89,4 +89,5 @@ def build_response(
         settings.registrar.url,
         port,
         read_push_credentials(network.directory, settings.catalog_url) if entry.is_gateway else None,
+        earlier_keys=network.read_roster().key_chain.keys[:-1] if current_key else (),
     )

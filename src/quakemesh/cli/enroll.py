@@ -14,6 +14,7 @@ from quakemesh.administration.enrollment import (
     write_member_config,
 )
 from quakemesh.administration.join.boot_file import BOOT_FILE_NAME, BootFile
+from quakemesh.administration.network_change import change_network, names_another_network
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
 
@@ -38,15 +39,18 @@ def enroll_machine(
         raise InputError("expected either URL and CODE, or --file")
     enrollment = enroll_member(directory, registrar_url, code, port or draw_node_port())
     path = get_config_path(directory, enrollment).resolve()
-    print(f"Enrolled as {enrollment.node_id} in network {enrollment.network_key}")
-    if path.exists():
-        print(
+    if not path.exists():
+        write_member_config(path, enrollment)
+        setting = "listener" if enrollment.is_gateway else "[sensor] table, or run `quakemesh sensor setup`"
+        result = f"Wrote {path}. Set its {setting}."
+    elif not names_another_network(path, enrollment):
+        result = (
             f"Kept the existing {path}. Check that [mesh] has that network_key and port = {enrollment.port}."
         )
     else:
-        write_member_config(path, enrollment)
-        setting = "listener" if enrollment.is_gateway else "[sensor] table, or run `quakemesh sensor setup`"
-        print(f"Wrote {path}. Set its {setting}.")
+        data_directory = change_network(path, enrollment)
+        result = f"Changed the network in {path}. Restart the node, which then uses {data_directory}."
+    print(f"Enrolled as {enrollment.node_id} in network {enrollment.network_key}\n{result}")
     print(
         f"Start it with: sudo systemctl enable --now quakemesh-{path.stem} "
         f"(without systemd: quakemesh {path.stem} --config {shlex.quote(str(path))})"

@@ -1,11 +1,16 @@
 """`deploy/first-boot.sh`, with a real registrar and `quakemesh enroll`."""
 
 import asyncio
+import shutil
 
 import pytest
 
 from quakemesh.administration.join.boot_file import BOOT_FILE_NAME, CODE_PLACEHOLDER, format_boot_file
+from quakemesh.administration.registrar import run_registrar
 from quakemesh.errors import InputError
+from quakemesh.formats.toml_file import read_toml
+from quakemesh.node.config import NodeConfig
+from quakemesh.protocol.keys import read_signing_key
 from support.administration.join import (
     Machine,
     build_submission,
@@ -13,7 +18,7 @@ from support.administration.join import (
     post_application,
     read_rows,
 )
-from support.administration.organizer import NODE_IDS
+from support.administration.organizer import NODE_IDS, Organizer, run_server
 from support.administration.pilot import Pilot
 from support.commands import run_command
 from support.waiting import wait_until
@@ -78,6 +83,58 @@ async def test_interrupted_first_boot_is_completed_by_the_next(organizer, url, m
     machine.install_program("systemctl")
     assert await asyncio.to_thread(machine.run_first_boot) == 0
     assert ENABLE_CALL in machine.list_calls() and (machine.node_directory / "member.key").read_bytes() == key
+
+
+async def test_power_cut_during_the_erasure_of_the_file_leaves_an_enrolled_card(url, machine):
+    machine.install_program("shred", 'echo "random bytes" >"$3"; kill -KILL $PPID')
+    assert await asyncio.to_thread(machine.run_first_boot) == -9
+    machine.install_program("shred", 'rm "$3"')
+    assert await asyncio.to_thread(machine.run_first_boot) == 0
+    assert machine.read_log().startswith("Enrolled as home-0")
+    assert [path.name for path in machine.boot_directory.iterdir()] == ["quakemesh-join.log"]
+
+
+async def test_card_of_another_network_joins_the_new_one_and_keeps_its_sensor(
+    organizer, url, machine, content
+):
+    assert await asyncio.to_thread(machine.run_first_boot) == 0
+    with (config_file := machine.node_directory / "node.toml").open("a") as file:
+        file.write(SENSOR_TABLE)
+    previous = read_toml(config_file, NodeConfig)
+
+    organizer.register_members(*NODE_IDS[1:5])
+    organizer.publish_roster()
+    organizer.rotate_key("backup")
+    (machine.boot_directory / BOOT_FILE_NAME).write_text(content)
+    assert await asyncio.to_thread(machine.run_first_boot) == 0
+    assert read_toml(config_file, NodeConfig) == previous
+
+    (root := organizer.root / "second").mkdir()
+    settings = (second := Organizer(root)).network.settings
+    machine.copy_boot_file(settings.registrar.url, f"#{second.invite_member('home-1')}")
+    async with run_server(run_registrar(second.network), settings.registrar.url):
+        assert await asyncio.to_thread(machine.run_first_boot) == 0
+    second.register_members("home-0", *NODE_IDS[2:5])
+    config, member = read_toml(config_file, NodeConfig), second.publish_roster().get_member(0)
+    assert (config.mesh.network_key, config.catalog_url) == (settings.network_key, settings.catalog_url)
+    assert (config.mesh.registrar_url, config.mesh.port) == (settings.registrar.url, member.address[1])
+    assert bytes(read_signing_key(config.mesh.key_file).verify_key) == member.public_key
+    assert config.sensor == previous.sensor is not None
+    old_paths, new_paths = (
+        {item.data_directory, item.mesh.roster_file, item.mesh.peers_file, item.mesh.epochs_file}
+        for item in (previous, config)
+    )
+    assert old_paths.isdisjoint(new_paths)
+
+
+async def test_copies_of_a_card_enroll_after_a_failed_attempt_of_the_original(organizer, machine):
+    assert machine.run_first_boot() == 1
+    registrar_url = organizer.network.settings.registrar.url
+    async with run_server(run_registrar(organizer.network), registrar_url):
+        for node_id in NODE_IDS[1:3]:
+            shutil.copytree(machine.node_directory, organizer.root / node_id)
+            assert "Enrolled" in await organizer.enroll_machine(node_id, organizer.invite_member(node_id))
+            assert [path.name for path in (organizer.root / node_id).glob("*.key")] == ["member.key"]
 
 
 def test_file_is_kept_while_the_registrar_is_down(machine, content):

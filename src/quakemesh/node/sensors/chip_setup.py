@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import math
-import os
 from pathlib import Path
 from typing import Literal
 
@@ -13,8 +12,7 @@ import tomlkit
 from tomlkit.items import Table
 
 from quakemesh.errors import InputError
-from quakemesh.formats.atomic_file import stage_replacement
-from quakemesh.formats.text_file import read_text
+from quakemesh.formats.toml_document import read_toml_document, write_toml_document
 from quakemesh.node.sensors.checks import RestState
 from quakemesh.node.sensors.chip_reader import ChipReader
 from quakemesh.node.sensors.chips import CHIP_TYPES, find_chip, open_bus
@@ -30,10 +28,7 @@ def set_up_chip(config_file: Path, bus_path: Path, can_replace: bool) -> ChipCon
     """Keep all else in `config_file`. Another kind of sensor is replaced only if `can_replace`."""
     if not config_file.exists():
         raise InputError(f"{config_file.absolute()} does not exist: run `quakemesh enroll` first")
-    try:
-        document = tomlkit.parse(read_text(config_file))
-    except tomlkit.exceptions.TOMLKitError as error:
-        raise InputError(f"{config_file}: {error}") from error
+    document = read_toml_document(config_file)
     table = document.get("sensor", {})
     if not isinstance(table, dict):
         raise InputError(f"{config_file}: `sensor` is {table!r}; expected a table")
@@ -44,11 +39,7 @@ def set_up_chip(config_file: Path, bus_path: Path, can_replace: bool) -> ChipCon
     except OSError as error:
         raise InputError(str(error)) from error
     document["sensor"] = _build_table(config, table)
-    path, status = config_file.resolve(), config_file.stat()
-    with stage_replacement(path, status.st_mode) as staged_path:
-        staged_path.write_bytes(document.as_string().encode())
-        if os.geteuid() == 0:
-            os.chown(staged_path, status.st_uid, status.st_gid)
+    write_toml_document(config_file, document)
     return config
 
 
