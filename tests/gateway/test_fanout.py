@@ -14,7 +14,7 @@ from quakemesh.gateway.fanout import AUDIENCE_COUNT_MAX, EVENT_COUNT_MAX, Fanout
 from quakemesh.gateway.frames import AlertFrames
 from quakemesh.gateway.pacing import Pacer
 from support.gateway.network import LATITUDE, LONGITUDE, Network, build_state
-from support.waiting import cancel_task, wait_until
+from support.waiting import TIMEOUT_S, cancel_task, wait_until
 
 # Writes to these fail, so that a subscriber's `write` function gets every frame.
 INVALID_DESCRIPTORS = itertools.count(-1, -1)
@@ -281,3 +281,23 @@ def test_signed_stream_replays_no_picks_of_an_early_release(harness):
     for stream_format in ("signed", "json"):
         harness.add_subscriber(stream_format, stream_format=stream_format)
     assert harness.drain_queues() == [("json", "a1")]
+
+
+async def test_version_older_than_a_full_history_blocks_no_connection(harness):
+    harness.add_subscriber("page")
+    oldest = harness.network.issue_alert("oldest", age_s=60)
+    await asyncio.sleep(0.002)
+    for index in range(EVENT_COUNT_MAX):
+        harness.queue_alert(f"e{index}", age_s=60)
+    harness.drain_queues()
+    harness.queue_delivery(oldest)
+    harness.drain_queues()
+    await asyncio.wait_for(harness.fanout.wait_for_alarm_writes(), TIMEOUT_S)
+
+
+def test_pacer_survives_a_pause_of_its_process_during_a_stall(monkeypatch):
+    monkeypatch.setattr("quakemesh.gateway.pacing.is_acknowledged", lambda _descriptor: False)
+    pacer = Pacer()
+    pacer.add_writes(range(10_000), 0.0)
+    assert pacer.compute_delay_s(10_000, 0.0) > 0
+    assert pacer.compute_delay_s(10_000, 600.0) == 0

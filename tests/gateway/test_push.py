@@ -4,12 +4,15 @@ import contextlib
 import itertools
 import json
 import logging
+import sqlite3
 import time
 from types import SimpleNamespace
 
 import aiohttp
 import msgspec
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 from yarl import URL
 
@@ -18,6 +21,7 @@ from quakemesh.gateway.config import PushConfig, WebhookConfig
 from quakemesh.gateway.feed import PartnersUpdate
 from quakemesh.gateway.outputs import monitor
 from quakemesh.gateway.push import connection, routes, sender, shard
+from quakemesh.gateway.push.availability import AvailabilityMonitor
 from quakemesh.gateway.push.shard_file import ShardFile
 from quakemesh.gateway.push.subscriptions import (
     PushSubscription,
@@ -37,6 +41,7 @@ from support.gateway.network import LATITUDE, WEBHOOK_SECRET, build_past_deliver
 from support.gateway.push_devices import Device, create_push_setup, read_subscriptions
 from support.gateway.separate_quakes import SeparateQuakes
 from support.gateway.tcp_proxy import open_tcp_proxy
+from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
 
 
@@ -628,8 +633,9 @@ async def test_copy_of_another_shard_count_alarms_but_is_not_ready(network, star
         assert not push_sender.build_status().is_ready
 
 
+@pytest.mark.parametrize("is_source_late", [False, True])
 async def test_restart_pushes_only_to_the_recipients_whose_message_was_not_accepted(
-    network, start_receiver, tmp_path, exit_stack
+    network, start_receiver, tmp_path, exit_stack, is_source_late
 ):
     service, shard_file = await start_receiver(201, 429), tmp_path / "shard"
     service.response_headers["Retry-After"] = "600"
@@ -643,7 +649,12 @@ async def test_restart_pushes_only_to_the_recipients_whose_message_was_not_accep
         push_sender.publish(explanation)
         await wait_for_copy(shard_file, "progress", lambda rows: b"\3" in [row[0] for row in rows.values()])
     service.requests.clear()
-    async with run_sender(config, shard_file, cancellation, explanation) as push_sender:
+    updates = (cancellation, explanation)
+    async with run_sender(config, shard_file, *(() if is_source_late else updates)) as push_sender:
+        if is_source_late:
+            await wait_until(lambda: push_sender.build_status().is_ready)
+            for update in updates:
+                push_sender.publish(update)
         await service.wait_for_requests(1)
         push_sender.publish(network.explain_alert(en="A blast."))
         first, *others = await service.wait_for_requests(3)
@@ -764,3 +775,103 @@ async def test_closing_a_surplus_connection_retries_its_requests(
 def test_default_origins_include_chromiums_second_host(tmp_path):
     config = PushConfig(tmp_path, "mailto:operator@example.org", "http://127.0.0.1", "token")
     assert find_push_service(config, "https://jmt17.google.com/fcm/send/a") == "https://jmt17.google.com"
+
+
+async def test_unsent_alarm_is_resumed_if_the_source_returns_after_the_copy_has_loaded(
+    network, start_receiver, tmp_path, exit_stack
+):
+    service, shard_file = await start_receiver(201, 429), tmp_path / "shard"
+    service.response_headers["Retry-After"] = "6000"
+    catalog, config = create_push_setup(tmp_path, service.url)
+    await exit_stack.enter_async_context(catalog.serve_catalog())
+    await save_devices(config, [Device(f"{service.url}/{index}") for index in range(2)])
+    async with run_sender(config, shard_file, alert := network.issue_alert(age_s=-600)):
+        refused_path = (await service.wait_for_requests(2))[1].path
+        await wait_for_copy(shard_file, "progress", lambda rows: any(any(row[0]) for row in rows.values()))
+    service.requests.clear()
+    async with run_sender(config, shard_file) as push_sender:
+        await wait_until(lambda: push_sender.build_status().is_ready)
+        push_sender.publish(alert)
+        await service.wait_for_requests(1)
+        push_sender.publish(network.issue_alert(age_s=-600))
+        push_sender.publish(network.issue_alert("drill", drill=True))
+        await wait_until(lambda: sum(item.headers["Topic"][0] == "d" for item in service.requests) == 2)
+    assert [item.path for item in service.requests if item.headers["Topic"][0] == "a"] == [refused_path]
+
+
+async def test_alarmed_device_gets_a_cancellation_whose_area_omits_it(network, start_receiver, start_sender):
+    service = await start_receiver()
+    push_sender, _ = await start_sender([service], [device := Device(service.url, LATITUDE + 0.3)])
+    push_sender.publish(network.issue_alert(magnitude=7.0))
+    await service.wait_for_requests(1)
+    network.newest_alerts.clear()
+    push_sender.publish(network.issue_alert(status="cancelled", magnitude=2.0))
+    push_sender.publish(network.explain_alert(en="Thunder."))
+    _, cancellation, explanation = map(device.receive_request, await service.wait_for_requests(3))
+    assert (cancellation["status"], explanation["body"]) == ("cancelled", "Thunder.")
+
+
+@pytest.mark.parametrize("fault", ["stalled", "locked"])
+@pytest.mark.parametrize("has_catalog_page", [False, True])
+async def test_slow_copy_is_kept_and_loaded_while_the_catalog_is_down(
+    network, start_receiver, tmp_path, monkeypatch, fault, has_catalog_page
+):
+    async def read_slowly(*arguments, read_value=ShardFile.read_value):
+        if fault == "locked" and not is_disk_ready.is_set():
+            raise sqlite3.OperationalError("database is locked")
+        await is_disk_ready.wait()
+        return await read_value(*arguments)
+
+    async def read_first_page(*_arguments):
+        if has_catalog_page:
+            yield [json.dumps(Device(f"{service.url}/new").subscription)]
+        raise TimeoutError
+
+    service, shard_file, is_disk_ready = await start_receiver(), tmp_path / "shard", asyncio.Event()
+    catalog, config = create_push_setup(tmp_path, service.url)
+    async with catalog.serve_catalog():
+        await save_devices(config, [Device(f"{service.url}/stored")])
+        async with run_sender(config, shard_file):
+            await wait_for_copy(shard_file, "page 0", has_agreements(1))
+    monkeypatch.setattr(shard, "READ_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(shard, "_WRITE_INTERVAL_S", 0.01)
+    monkeypatch.setattr(ShardFile, "read_value", read_slowly)
+    monkeypatch.setattr(SubscriptionStore, "read_pages", read_first_page)
+    async with run_sender(config, shard_file, network.issue_alert(age_s=-600)) as push_sender:
+        await wait_until(lambda: "catalog" in push_sender.build_status().problem)
+        await asyncio.sleep(0.1)
+        assert b"/stored" in read_if_present(shard_file)
+        is_disk_ready.set()
+        await wait_until(lambda: "/stored" in [item.path for item in service.requests])
+        await wait_until(lambda: push_sender.build_status().is_ready)
+        await wait_until(lambda: ("/new" in [item.path for item in service.requests]) == has_catalog_page)
+
+
+async def test_unreachable_service_is_reported_before_an_alarm_and_until_it_returns(
+    start_sender, monkeypatch
+):
+    monkeypatch.setattr("quakemesh.gateway.push.service.KEEPALIVE_INTERVAL_S", 0.1)
+    url = f"http://127.0.0.1:{(port := find_free_port())}"
+    push_sender, _ = await start_sender([SimpleNamespace(url=url)], [Device(url)])
+    await wait_until(lambda: push_sender.build_status().problem == f"{url} does not answer")
+    async with RawTestServer(lambda _request: asyncio.sleep(0, web.Response(status=404)), port=port):
+        await wait_until(lambda: push_sender.build_status().problem is None)
+
+
+async def test_service_that_fails_every_message_is_reported_until_it_accepts_one(
+    network, start_receiver, start_sender
+):
+    service = await start_receiver(503)
+    service.response_headers["Retry-After"] = "6000"
+    push_sender, _ = await start_sender([service], [Device(service.url)])
+    push_sender.publish(network.issue_alert())
+    await wait_until(lambda: push_sender.build_status().problem == f"{service.url} answers with status 503")
+    push_sender.publish(network.issue_alert(status="cancelled"))
+    await wait_until(lambda: push_sender.build_status().problem is None)
+
+
+def test_failure_of_one_device_is_no_outage():
+    availability = AvailabilityMonitor()
+    for status in (201, 503, 0):
+        availability.record_message(status, time.monotonic())
+    assert availability.problem is None

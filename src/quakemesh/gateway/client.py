@@ -116,7 +116,7 @@ async def subscribe(
 
     def restore_reports(content: StoredWarnings) -> None:
         planner.stored.add_states(content.applied.get(_RECEIVER_NAME, ()))
-        subscription.extend_replay(0.0)
+        subscription.repeat_history()  # After a slow read, the streams have begun without these records.
 
     def is_resumed(state: WarningState) -> bool:
         alert = state.latest.alert

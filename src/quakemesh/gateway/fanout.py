@@ -165,12 +165,14 @@ class Fanout:
         event.newest, event.outdated = frames, outdated
         if not frames.may_repeat_alarm:
             event.baseline = frames
-        self._plan_writes(event, now)
         if len(self._events) > EVENT_COUNT_MAX:
             # Hundreds of old merges follow a long partition, and must not evict a live warning.
             versions = (event.newest.version for event in self._events.values())
             oldest = min(versions, key=lambda version: (version.is_live(now), version.alert.issued_time))
             self._queues.pop(self._events.pop(oldest.alert.event_id), None)
+        # Last, because it derives the alarm flag from the queues that remain.
+        if frames.alert.event_id in self._events:
+            self._plan_writes(event, now)
 
     def queue_background(self, encode_frame: EncodeFrame, stream_format: StreamFormat | None = None) -> None:
         """Queue a frame behind all alerts, for the streams in `stream_format` or for all."""

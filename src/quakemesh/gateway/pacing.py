@@ -27,6 +27,7 @@ _STREAM_COUNT_MIN = 10_000
 """Fewer streams are paced as this many. The initial rate is one write a second for each."""
 _STALL_DOUBLING_S = 0.05
 """Without any acknowledgement, as in an area without power, the window doubles in this interval."""
+_DOUBLING_COUNT_MAX = 32
 _STALL_TIMEOUT_S = 0.25
 """No write is still in the queue after this long."""
 _PASS_DURATION_S_MAX = 6.0
@@ -151,7 +152,8 @@ class Pacer:
         """Return whether only the floor of the rate permits a write."""
         if now < self._hold_end_time:
             return True
-        stall_factor: float = 2 ** (self._compute_stall_s(now) / _STALL_DOUBLING_S)
+        # After a pause of the process, an unbounded exponent would overflow.
+        stall_factor: float = 2 ** min(self._compute_stall_s(now) / _STALL_DOUBLING_S, _DOUBLING_COUNT_MAX)
         return self._in_flight_count + BATCH_SIZE / 2 > stall_factor * self._compute_window(now)
 
     def _compute_stall_s(self, now: float) -> float:

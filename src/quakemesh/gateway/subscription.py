@@ -44,7 +44,8 @@ _TIME_REQUEST_INTERVAL_S = 1.0
 _TIME_REQUEST_TIMEOUT_S = 3.0
 _DOWNLOAD_BYTES_MAX = 64 * 1024 * 1024
 _QUEUE_SIZE = 8 * WARNING_COUNT_MAX
-_UNVERIFIED_COUNT_MAX = 16
+_UNVERIFIED_COUNT_MAX = 4 * WARNING_COUNT_MAX
+"""A whole replay, with its explanations, can precede the keys that verify it."""
 _RECENT_TEST_COUNT = 64
 GATEWAY_ERRORS = (
     aiohttp.ClientError,
@@ -56,12 +57,17 @@ GATEWAY_ERRORS = (
 )
 
 
+class _MissingStatusError(Exception):
+    """A gateway that had no keys queues their announcement behind its alerts. A new stream begins with it."""
+
+
 class _ExpiredEvent(NamedTuple):
     certificate: Certificate
 
 
 _SignedEvent = Certificate | _ExpiredEvent | SignedExplanation | SilentTestProof
-_QueueItem = tuple[AlertVersion, float] | SignedExplanation | Exception
+_QueueItem = tuple[AlertVersion, float] | SignedExplanation | Exception | None
+"""None only wakes `receive_state`."""
 
 
 class Subscription:
@@ -106,6 +112,8 @@ class Subscription:
         self._has_heartbeat = {url: asyncio.Event() for url in urls}
         self._unverified: deque[_SignedEvent] = deque(maxlen=_UNVERIFIED_COUNT_MAX)
         self._foreign_urls: set[str] = set()
+        self._repeated_ids: deque[str] = deque()
+        self._stream_tasks: dict[str, asyncio.Task[None]] = {}
         self._has_late_heartbeat = {url: asyncio.Event() for url in urls}
 
     def build_status(self) -> StatusUpdate:
@@ -135,10 +143,13 @@ class Subscription:
         self._tasks = [
             asyncio.create_task(self._forward_exception(job, url))
             for url in self._base_urls
-            for job in (self._follow_gateway, self._refresh_keys, self._refresh_time)
+            for job in (self._refresh_keys, self._refresh_time)
         ]
+        for url in self._base_urls:
+            self._start_stream(url)
 
     async def __aexit__(self, *_exception_info: object) -> None:
+        self._stream_tasks.clear()
         for task in self._tasks:
             task.cancel()
         await self._session.close()
@@ -147,7 +158,11 @@ class Subscription:
     async def receive_state(self) -> tuple[WarningState, float]:
         """Return the next changed warning and when it was verified, after the explanations before it."""
         while True:
-            item = await self._queue.get()
+            while self._repeated_ids:
+                if (state := self._warnings.get_state(self._repeated_ids.popleft())) is not None:
+                    return state, time.time()
+            if (item := await self._queue.get()) is None:
+                continue
             if isinstance(item, Exception):
                 raise item
             if isinstance(item, SignedExplanation):
@@ -158,6 +173,21 @@ class Subscription:
     def extend_replay(self, start_time: float) -> None:
         """However long this subscriber is away, the next stream has the versions since `start_time`."""
         self._query["since"] = str(int(min(start_time, float(self._query.get("since", "inf")))))
+
+    def repeat_history(self) -> None:
+        """Let `receive_state` return the known warnings again, and request all that the gateways have."""
+        self.extend_replay(0.0)
+        self._repeated_ids = deque(state.warning_id for state in self._warnings)
+        if self._queue.empty():
+            self._queue.put_nowait(None)
+        for url, task in list(self._stream_tasks.items()):
+            task.cancel()
+            self._heartbeats.pop(url, None)
+            self._start_stream(url)
+
+    def _start_stream(self, url: str) -> None:
+        self._stream_tasks[url] = asyncio.create_task(self._forward_exception(self._follow_gateway, url))
+        self._tasks.append(self._stream_tasks[url])
 
     async def _forward_exception(self, job: Callable[[str], Awaitable[None]], url: str) -> None:
         try:
@@ -178,6 +208,8 @@ class Subscription:
                 if len(self._foreign_urls) == len(self._base_urls) and self._trust.roster_version < 0:
                     raise InputError(f"{url}: {error}") from error
                 reason = str(error)
+            except _MissingStatusError as error:
+                retry_delay_s, reason = _RETRY_DELAY_S_MIN, str(error)
             except GATEWAY_ERRORS as error:
                 reason = str(error) or type(error).__name__
             self.errors[url] = reason
@@ -209,8 +241,11 @@ class Subscription:
                     try:
                         await self._accept_event(url, event)
                     except VerificationError as error:
+                        if url not in self._heartbeats:
+                            raise _MissingStatusError("an event preceded the gateway's keys") from error
                         _logger.warning("%s: cannot verify an event: %s", url, error)
-                        self._unverified.append(event)
+                        if event not in self._unverified:
+                            self._unverified.append(event)
 
     def _contradicts_clock(self, event: _SignedEvent) -> bool:
         if isinstance(event, _ExpiredEvent):
@@ -274,6 +309,7 @@ class Subscription:
                     with contextlib.suppress(ValueError):
                         await self._accept_event(url, event)
                         self._unverified.remove(event)
+                    await asyncio.sleep(0)
             except GATEWAY_ERRORS as error:
                 _logger.warning("%s: cannot refresh the keys: %s", url, error)
 

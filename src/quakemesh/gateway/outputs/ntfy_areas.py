@@ -53,10 +53,13 @@ def list_covered_areas(coverage: Coverage) -> list[Area]:
 
 class _AreaOutput(NtfyOutput):
     def _accepts_message(self, message: Message) -> bool:
-        """An explanation concerns only the areas that its warning has reached."""
+        """An explanation concerns only the areas that its warning has reached or alarmed."""
         assert message.action is not None and self._position is not None
-        is_relevant = message.notice is None or any(
-            map(self._position.is_reached, message.action.state.versions)
+        state = message.action.state
+        is_relevant = (
+            message.notice is None
+            or self.applied.get_state(state.event_ids).alarm is not None
+            or any(map(self._position.is_reached, state.versions))
         )
         return is_relevant and super()._accepts_message(message)
 

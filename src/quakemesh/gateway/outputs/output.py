@@ -103,8 +103,15 @@ class Output(ABC):
                 self._set_problem("position", check_position(update.coverage, *self._position[:2]))
 
     def restore_records(self, states: list[AppliedState]) -> None:
-        """Add them, and withdraw the queued messages that they, or `context.sent_keys`, show as sent."""
+        """Add them, and withdraw the queued messages that they, or `context.sent_keys`, show as sent.
+
+        A recorded alarm also needs a cancellation that arrived earlier and whose area omits this position.
+        """
         self.applied.add_states(states)
+        for record in (item for item in states if item.alarm and not item.alarm.is_cancelled):
+            for warning in filter(None, map(self._state.warnings.get_state, record.event_ids)):
+                if warning.list_cancellations():
+                    self._plan_messages(warning.warning_id)
         for message in list(self._queue.values()):
             if _compute_key(self._destination, message.message_id) in self._context.sent_keys:
                 self._queue.pop(message.key, None)
@@ -119,6 +126,7 @@ class Output(ABC):
         for action in self.applied.plan_actions(state, self._position, get_uptime_s()):
             if action.kind == "update":
                 self.applied.record_action(action)  # It is not sent, but raises the level of a repeat.
+                self._context.mark_changed()
             elif action.kind in self.action_kinds and self._accepts_message(
                 item := Message.from_action(action)
             ):

@@ -5,6 +5,7 @@ import math
 import ssl
 import threading
 import time
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 import pycurl
@@ -25,7 +26,9 @@ Context = TypeVar("Context")
 
 
 class Connection(Generic[Context]):
-    def __init__(self, origin: str) -> None:
+    def __init__(self, origin: str, on_keepalive: Callable[[int], None] = lambda _status: None) -> None:
+        """`on_keepalive` gets the status of each keepalive request, or 0 if no response arrived."""
+        self._on_keepalive = on_keepalive
         self.stall_time = -math.inf
         """The monotonic start time of the latest request to time out with no response to any other."""
         self._response_time = time.monotonic()
@@ -79,6 +82,8 @@ class Connection(Generic[Context]):
                 self._free_handles.append(handle)
                 status, retry_after_s = map(handle.getinfo, (pycurl.RESPONSE_CODE, pycurl.RETRY_AFTER))
                 results.append((context, status, retry_after_s))
+            else:
+                self._on_keepalive(handle.getinfo(pycurl.RESPONSE_CODE))
         return results
 
     def is_silent_since(self, monotonic_time: float) -> bool:

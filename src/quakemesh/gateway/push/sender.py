@@ -1,7 +1,6 @@
 """Decides which of one shard's recipients get each message."""
 
 import asyncio
-import itertools
 import logging
 import time
 from collections import Counter
@@ -10,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from quakemesh.gateway.api import REPLAY_DURATION_S, compute_area_radius_km
 from quakemesh.gateway.config import PushConfig
@@ -26,6 +26,7 @@ from quakemesh.gateway.push.notifications import (
 from quakemesh.gateway.push.refusals import RefusalMonitor
 from quakemesh.gateway.push.service import PushService
 from quakemesh.gateway.push.shard import GroupKey, Groups, Shard
+from quakemesh.gateway.push.subscriptions import find_service_origin
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.protocol.delivery_receipts import compute_receipt_weight
 from quakemesh.protocol.explanations import SignedExplanation
@@ -49,6 +50,13 @@ _Position = tuple[float, float]
 
 def build_loading_status(shard_index: int) -> OutputStatus:
     return OutputStatus(f"push shard {shard_index}", LOADING_PROBLEM, is_ready=False)
+
+
+def _revert_messages(applied: AppliedState) -> AppliedState:
+    """Return the record for which the last alarm or cancellation, and the explanation, are due again."""
+    alarm = applied.alarm
+    previous_alarm = replace(alarm, is_cancelled=False) if alarm and alarm.is_cancelled else None
+    return AppliedState(applied.warning_id, alarm=previous_alarm)
 
 
 class PushSender:
@@ -97,10 +105,8 @@ class PushSender:
         on_ready()
         async with self._tasks:
             self._tasks.create_task(self._report_changes())
-            await self._shard.load_file()
-            self._tasks.create_task(self._shard.save_changes())
-            # From the file, the recipients have their agreements already.
-            self._is_ready = self._shard.is_complete and self._shard.has_all_agreements()
+            self._tasks.create_task(self._maintain_file())
+            await self._shard.may_download.wait()
             self._tasks.create_task(self._renew_agreements())
             await self._refresh_subscriptions()
 
@@ -115,7 +121,21 @@ class PushSender:
             problem = "new subscriptions get no alarm, because the catalog is unavailable"
         elif shard.file_error is not None:
             problem = "it cannot write its copy of the subscriptions"
-        return OutputStatus(status.name, problem, self._is_ready)
+        outages = {
+            f"{find_service_origin(self._config.service_origins, origin)} {service.availability.problem}"
+            for origin, service in self._services.items()
+            if service.availability.problem is not None
+        }
+        problems = filter(None, (problem, *sorted(outages)))
+        return OutputStatus(status.name, "; ".join(problems) or None, self._is_ready)
+
+    async def _maintain_file(self) -> None:
+        await self._shard.load_file()
+        # From the file, the recipients have their agreements already.
+        self._is_ready |= self._shard.is_complete and self._shard.has_all_agreements()
+        if self._shard.is_renumbered:
+            self._plan_recent_warnings(self._areas)  # The records may have followed the catalog's recipients.
+        await self._shard.save_changes()
 
     async def _refresh_subscriptions(self) -> None:
         logged_count = 0
@@ -149,32 +169,39 @@ class PushSender:
                 self._report_status(reported_status)
             await asyncio.sleep(STATUS_INTERVAL_S / 4)
 
-    def _plan_notifications(
-        self, state: WarningState, areas: Collection[_Position], is_resumed: bool = False
-    ) -> None:
-        """With `is_resumed`, an earlier process may have left a recorded action unfinished."""
+    def _plan_notifications(self, state: WarningState, areas: Collection[_Position]) -> None:
         now, positions = get_uptime_s(), np.array(list(areas)).reshape(-1, 2)
         # The policy decides, but most areas are out of a small quake's reach.
         alarm_area = merge_areas(*(version.alert.get_alarm_area() for version in state.versions))
         intensities = compute_area_intensity(
             alarm_area, positions[:, 0], positions[:, 1], compute_area_radius_km(0.0)
         )
-        for area in itertools.compress(areas, intensities >= self._config.alarm_intensity):
-            position = Position(*area, self._config.alarm_intensity, compute_area_radius_km(area[0]))
+        for area, is_near in zip(areas, intensities >= self._config.alarm_intensity, strict=True):
             table = self._shard.applied[f"{area[0]},{area[1]}"]
-            actions = [item for item in table.plan_actions(state, position, now) if item.kind != "report"]
-            if any(item.kind == "explain" for item in actions) and not any(
-                map(position.is_reached, state.versions)
-            ):
+            # A cancellation can have a smaller area than the version that sounded.
+            has_alarm = table.get_state(state.event_ids).alarm is not None
+            position = Position(*area, self._config.alarm_intensity, compute_area_radius_km(area[0]))
+            if not has_alarm and not (is_near and any(map(position.is_reached, state.versions))):
                 continue
+            actions = [item for item in table.plan_actions(state, position, now) if item.kind != "report"]
             for action in actions:
                 table.record_action(action)
+                self._shard.has_unsaved_records = True
             applied = table.get_state(state.event_ids)
-            if is_resumed and applied.event_ids:
-                actions += plan_actions(state, AppliedState(applied.warning_id), position, now)
-            for action in actions:
-                if action.kind in ("sound", "cancel", "explain"):
-                    self._start_notification(action, applied, area)
+            self._start_notifications(actions, applied, area)
+            # An action is recorded when it is queued, so an earlier process may have left it unfinished.
+            recorded_actions = plan_actions(state, _revert_messages(applied), position, now)
+            self._start_notifications(
+                [item for item in recorded_actions if not self._has_notification(item, area)], applied, area
+            )
+
+    def _has_notification(self, action: Action, area: _Position) -> bool:
+        return area in self._notifications.get((action.kind, action.warning_id), ())
+
+    def _start_notifications(self, actions: list[Action], applied: AppliedState, area: _Position) -> None:
+        for action in actions:
+            if action.kind in ("sound", "cancel", "explain"):
+                self._start_notification(action, applied, area)
 
     def _start_notification(self, action: Action, applied: AppliedState, area: _Position) -> None:
         message, now = Message.from_action(action), self._state.get_time()
@@ -234,8 +261,11 @@ class PushSender:
                     self._queue_notification(notifications[area], area, groups)
         if new_areas:
             self._plan_notice(new_areas)
-            for state in filter(self._is_recent, self._state.warnings):
-                self._plan_notifications(state, new_areas, is_resumed=True)
+            self._plan_recent_warnings(new_areas)
+
+    def _plan_recent_warnings(self, areas: Collection[_Position]) -> None:
+        for state in filter(self._is_recent, self._state.warnings):
+            self._plan_notifications(state, areas)
 
     def _is_recent(self, state: WarningState) -> bool:
         start_time, now = self._state.get_time() - REPLAY_DURATION_S, get_uptime_s()

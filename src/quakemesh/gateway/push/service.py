@@ -13,6 +13,7 @@ from http import HTTPStatus
 from typing import NamedTuple
 
 from quakemesh.gateway.outputs.errors import TEMPORARY_STATUSES
+from quakemesh.gateway.push.availability import AvailabilityMonitor
 from quakemesh.gateway.push.connection import KEEPALIVE_INTERVAL_S, STREAM_COUNT, Connection
 from quakemesh.gateway.push.notifications import Notification
 from quakemesh.gateway.push.recipients import Recipient
@@ -59,6 +60,7 @@ class PushService:
         refusals: RefusalMonitor,
     ) -> None:
         self.outcome_counts: Counter[int | str] = Counter()
+        self.availability = AvailabilityMonitor()
         self.gone_endpoints: set[str] = set()
         self.send_time = -math.inf
         """The monotonic time of the latest first attempt. Retries can go on for 15 minutes."""
@@ -109,7 +111,7 @@ class PushService:
         return bool(group.first_urls) and group.first_urls.isdisjoint(self._down_urls)
 
     async def _run_connection(self) -> None:
-        with contextlib.closing(_Connection(self._origin)) as connection:
+        with contextlib.closing(_Connection(self._origin, self.availability.record_keepalive)) as connection:
             try:
                 await self._exchange_messages(connection)
             finally:
@@ -127,6 +129,7 @@ class PushService:
             self._fill_streams(connection)
             if connection.has_open_request:
                 for (job, recipient), status, retry_after_s in await connection.exchange_data():
+                    self.availability.record_message(status, self.send_time)
                     self._handle_response(job, recipient, status, retry_after_s)
             elif not await wait_for_event(self._has_jobs, KEEPALIVE_INTERVAL_S):
                 connection.add_keepalive_request()

@@ -8,7 +8,7 @@ import sqlite3
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -34,12 +34,16 @@ _logger = logging.getLogger(__name__)
 
 PAGE_SIZE = 1024
 READ_TIMEOUT_S = 5.0
+"""After a read has taken this long, the download from the catalog begins beside it."""
 
+_READ_RETRY_DELAY_S = 2.0
 _WRITE_INTERVAL_S = 0.5
 _WRITE_RETRY_DELAY_S = 30.0
 _TRANSACTION_PAGE_COUNT_MAX = 8
 _MESSAGE_COUNT_MAX = 256
 _FILE_ERRORS = (OSError, sqlite3.Error, msgspec.DecodeError)
+_TEMPORARY_FILE_ERRORS = (OSError, sqlite3.OperationalError)
+_ValueT = TypeVar("_ValueT")
 _decode_subscription = msgspec.json.Decoder(PushSubscription).decode
 
 
@@ -77,6 +81,11 @@ class Shard:
         self.groups: Groups = defaultdict(dict)
         self.applied: defaultdict[str, AppliedTable] = defaultdict(lambda: AppliedTable(WARNING_COUNT_MAX))
         """By area. An action is recorded when it is queued, and is stored together with its progress."""
+        self.has_unsaved_records = False
+        self.may_download = asyncio.Event()
+        """Set once the file has been read, or a read has failed or exceeded `READ_TIMEOUT_S`."""
+        self.is_renumbered = False
+        """The catalog overtook the file, whose further indexes and progress therefore no longer apply."""
         self.is_complete = False
         """Whether the whole shard has been loaded, from either source."""
         self.catalog_error: str | None = None
@@ -100,6 +109,7 @@ class Shard:
         self._changed_pages: set[int] = set()
         self._stored_header = _Header()
         self._must_replace_file = False
+        self._is_loading = path is not None
 
     @property
     def recipient_count(self) -> int:
@@ -116,13 +126,20 @@ class Shard:
         return all(recipient.agreement for recipient in self._recipients.values())
 
     async def load_file(self) -> None:
-        if self._file is None:
+        """It never returns while the disk stalls, so call `synchronize` from `may_download` on."""
+        if self._file is not None:
+            try:
+                await self._read_file(self._file)
+            except _FILE_ERRORS as error:
+                _logger.warning("cannot read %s: %s", self._file.path, describe_error(error))
+                self._must_replace_file = True
+            self._release_unused_indexes()
+        self.may_download.set()
+
+    def _release_unused_indexes(self) -> None:
+        if not self._is_loading:
             return
-        try:
-            await self._read_file(self._file)
-        except _FILE_ERRORS as error:
-            _logger.warning("cannot read %s: %s", self._file.path, describe_error(error))
-            self._must_replace_file = True
+        self._is_loading = False
         self._free_indexes = [index for index, recipient in enumerate(self._slots) if recipient is None]
         # The next owner of a free index has been sent nothing.
         loaded = Progress()
@@ -169,14 +186,18 @@ class Shard:
                 self.file_error = describe_error(error)
                 _logger.warning("cannot write %s: %s", self._file.path, self.file_error)
                 # A full or locked disk leaves the file valid, and an outdated copy is better than none.
-                self._must_replace_file |= not isinstance(error, OSError | sqlite3.OperationalError)
+                self._must_replace_file |= not isinstance(error, _TEMPORARY_FILE_ERRORS)
 
     async def _download_shard(self) -> None:
         listed_indexes = set()
         async for rows in self._store.read_pages(self._ranges, self._config.shard_count):
+            if self._is_loading:
+                self.is_renumbered = self._must_replace_file = True
+                self._release_unused_indexes()
             listed_indexes.update(self._merge_rows(rows))
         for recipient in [item for item in self._recipients.values() if item.index not in listed_indexes]:
             self._remove_recipient(recipient)
+        self.is_complete = True
 
     def _merge_changes(self, changes: dict[str, str | None]) -> None:
         keys = [key for key in changes if find_shard_index(key, self._config.shard_count) in self._ranges]
@@ -186,10 +207,11 @@ class Shard:
                 self._remove_recipient(recipient)
 
     async def _read_file(self, file: ShardFile) -> None:
-        async with asyncio.timeout(READ_TIMEOUT_S):
-            header = self._stored_header = await file.read_value("header", _Header) or _Header()
-            self._progress.update(await file.read_value("progress", dict[str, Progress]) or {})
-            stored = await file.read_value("warnings", StoredWarnings) or StoredWarnings()
+        header = self._stored_header = await self._read_value(file, "header", _Header) or _Header()
+        progress = await self._read_value(file, "progress", dict[str, Progress])
+        if progress and not self.is_renumbered:
+            self._progress.update(progress)
+        stored = await self._read_value(file, "warnings", StoredWarnings) or StoredWarnings()
         for area_name, states in stored.applied.items():
             self.applied[area_name].add_states(states)
         is_complete = (header.shard_count, header.assigned_ranges) == (
@@ -197,14 +219,40 @@ class Shard:
             self._assigned_ranges,
         )
         for page_index in range(header.page_count):
-            async with asyncio.timeout(READ_TIMEOUT_S):
-                recipients = await file.read_value(f"page {page_index}", list[Recipient])
+            recipients = await self._read_value(file, f"page {page_index}", list[Recipient])
+            if self.is_complete:
+                return  # The file may have subscriptions that the catalog has deleted.
             is_complete &= recipients is not None
+            if self.is_renumbered:
+                recipients = [
+                    self._create_recipient(item.subscription, None)
+                    for item in recipients or ()
+                    if item.subscription.id not in self._recipients
+                ]
             self._add_recipients(recipients or [])
-        self.is_complete = is_complete
+        self.is_complete |= is_complete
+
+    async def _read_value(self, file: ShardFile, key: str, value_type: type[_ValueT]) -> _ValueT | None:
+        """Retry a temporary error until the catalog has supplied the whole shard."""
+        timer = asyncio.get_running_loop().call_later(READ_TIMEOUT_S, self.may_download.set)
+        try:
+            while True:
+                try:
+                    return await file.read_value(key, value_type)
+                except _TEMPORARY_FILE_ERRORS as error:
+                    if self.is_complete:
+                        raise
+                    if not self.may_download.is_set():
+                        _logger.warning("cannot read %s: %s; retrying", file.path, describe_error(error))
+                    self.may_download.set()
+                await asyncio.sleep(_READ_RETRY_DELAY_S)
+        finally:
+            timer.cancel()
 
     async def _write_file(self, file: ShardFile) -> None:
         if self._must_replace_file:
+            if not self.is_complete:
+                return  # The next process may be able to read more of the file than is in memory.
             await file.delete_file()
             self._must_replace_file, self._stored_header = False, _Header()
             self._changed_pages.update(range(self._count_pages()))
@@ -216,21 +264,24 @@ class Shard:
             if not is_complete:
                 header = msgspec.structs.replace(self._stored_header, page_count=header.page_count)
             changed_progress = [item for item in self._progress.values() if not item.is_stored]
-            if not (pages or changed_progress or header != self._stored_header):
+            has_records = self.has_unsaved_records or bool(changed_progress)
+            if not (pages or has_records or header != self._stored_header):
                 return
             values: dict[str, object] = {"header": header}
             for index in pages:
                 slots = self._slots[index * PAGE_SIZE : (index + 1) * PAGE_SIZE]
                 values[f"page {index}"] = [recipient for recipient in slots if recipient is not None]
-            if changed_progress:
+            if has_records:
                 applied = {name: states for name, table in self.applied.items() if (states := list(table))}
                 values |= {"progress": self._progress, "warnings": StoredWarnings(applied=applied)}
             for progress in changed_progress:
                 progress.is_stored = True
+            self.has_unsaved_records = False
             try:
                 await file.write_values(values)
             except _FILE_ERRORS:
                 self._changed_pages.update(pages)
+                self.has_unsaved_records |= has_records
                 for progress in changed_progress:
                     progress.is_stored = False
                 raise
