@@ -1,7 +1,7 @@
 """Whether each quake gets exactly one warning in time: picker, detector, event planner and delivery filter.
 
-The families are those of `cases`, `swarms`, `foreshocks`, `damage`, `later_waves` and `faulty_sensors`.
-A quake is due if a quorum picked its P wave within 1 s.
+The families are those of `cases`, `swarms`, `foreshocks`, `damage`, `outages`, `later_waves` and
+`faulty_sensors`. A quake is due if a quorum picked its P wave within 1 s.
 """
 
 import math
@@ -13,6 +13,7 @@ from benchmarks.quakes.damage import DAMAGE_FAMILIES, DamagedCase, generate_dama
 from benchmarks.quakes.faulty_sensors import SENSOR_FAMILIES, generate_sensor_case
 from benchmarks.quakes.foreshocks import FORESHOCK_FAMILIES, generate_foreshock_case
 from benchmarks.quakes.later_waves import LATER_WAVE_FAMILIES, generate_later_wave_case
+from benchmarks.quakes.outages import OUTAGE_FAMILIES, generate_outage_case
 from benchmarks.quakes.swarms import SWARM_FAMILIES, generate_swarm_case
 from benchmarks.qualifying_pick import find_qualifying_time, is_p_pick, select_p_picks
 from quakemesh.protocol.alerts import Certificate
@@ -35,6 +36,8 @@ def generate_case(family, node_counts, seed):
         return generate_foreshock_case(family, seed, city)
     if family in DAMAGE_FAMILIES:
         return generate_damage_case(family, seed, city)
+    if family in OUTAGE_FAMILIES:
+        return generate_outage_case(family, seed, city)
     split = "test" if seed >= FIRST_SEED else "train"
     if family in LATER_WAVE_FAMILIES:
         return generate_later_wave_case(family, split, seed, city)

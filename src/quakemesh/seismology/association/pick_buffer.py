@@ -11,11 +11,14 @@ from msgspec.structs import replace
 from quakemesh.seismology.association.chatter import ChatterFilter
 from quakemesh.seismology.association.site_map import SiteMap, mark_first_occurrences
 from quakemesh.seismology.association.trigger_counts import TriggerCounts
+from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S, UPDATE_DURATIONS_S
 from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, Observation, PhaseHint
 
 RETENTION_S = PICK_AGE_S_MAX + 5.0
 UNCLAIMED = 0
 ONSET_DURATION_S = 1.0
+DUE_DURATIONS_S = (UPDATE_DURATIONS_S[-1], *DECAY_UPDATE_DURATIONS_S)
+"""The updates whose absence shows that a record has ended. The network can reorder or omit earlier ones."""
 
 _QUIET_EXPIRY_INTERVAL_S = 10.0  # Saves CPU time.
 _BUSY_EXPIRY_INTERVAL_S = 2.0  # Saves memory.
@@ -128,16 +131,27 @@ class PickBuffer:
         return records
 
     def split_records(self, row: int, end_time: float) -> list[Observation]:
-        """Return the first of `join_records` in parts. Each vertical onset in decaying shaking begins one."""
+        """Return the first of `join_records` in parts. Each vertical onset in decaying shaking begins one.
+
+        A record ends where its updates end. Nothing shows that the shaking lasted until a pick after that, so
+        such a pick counts only if a confirmed wave has claimed it, and begins a part unless it is horizontal.
+        """
         pick = self._picks[row]
         parts = [pick.first]
         for later in self._site_picks[pick.site] if self.has_amplitude_updates else ():
-            if pick.first.arrival_time < later.first.arrival_time < end_time:
+            if not pick.first.arrival_time < later.first.arrival_time < end_time:
+                continue
+            if later.first.arrival_time < _compute_due_time(parts[-1]):
                 is_decaying = 0 < parts[-1].recent_amplitude < _DECAYING_SHARE * parts[-1].peak_amplitude
-                if is_decaying and later.phase_hint is PhaseHint.P:
-                    parts.append(later.first)
-                else:
-                    parts[-1] = _append_record(parts[-1], later.first)
+                begins_part = is_decaying and later.phase_hint is PhaseHint.P
+            elif self._is_claimed(later):
+                begins_part = later.phase_hint is not PhaseHint.S
+            else:
+                continue
+            if begins_part:
+                parts.append(later.first)
+            else:
+                parts[-1] = _append_record(parts[-1], later.first)
         return parts
 
     def get_other_observations(self, row: int) -> tuple[Observation, ...]:
@@ -334,6 +348,12 @@ def _get_trigger_amplitude(observation: Observation) -> float:
 def _get_onset_peak(observation: Observation) -> float:
     is_short = observation.duration_s <= ONSET_DURATION_S
     return observation.peak_amplitude if is_short else observation.first_amplitude
+
+
+def _compute_due_time(record: Observation) -> float:
+    """Return the time by which a node that still measured the shaking of `record` has updated it."""
+    due_durations_s = (duration_s for duration_s in DUE_DURATIONS_S if duration_s > record.duration_s)
+    return record.arrival_time + next(due_durations_s, record.duration_s)
 
 
 def _append_record(record: Observation, later: Observation) -> Observation:

@@ -8,17 +8,15 @@ from operator import attrgetter
 import numpy as np
 from msgspec.structs import replace
 
-from quakemesh.seismology.association.pick_buffer import PickBuffer
+from quakemesh.seismology.association.pick_buffer import DUE_DURATIONS_S, PickBuffer
 from quakemesh.seismology.association.wave_search import select_evenly
-from quakemesh.seismology.picking.amplitude import CODA_RATIO, DECAY_UPDATE_DURATIONS_S, UPDATE_DURATIONS_S
+from quakemesh.seismology.picking.amplitude import CODA_RATIO, DECAY_UPDATE_DURATIONS_S
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.source import repeats_moveout
 from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Observation, PhaseHint
 
 RECORD_COUNT_MAX = 96
 
-# Earlier updates follow each other so closely that the network can reorder them.
-_DUE_DURATIONS_S = (UPDATE_DURATIONS_S[-1], *DECAY_UPDATE_DURATIONS_S)
 _OTHER_QUAKE_MARGIN_S = 0.5
 _DECAYED_SHARE = 0.5
 _UPDATE_DELAY_S_MAX = 2.0
@@ -67,8 +65,8 @@ def _find_abandoned_records(records: Sequence[Observation], first_picks: Sequenc
     """
     durations_s = np.array([item.duration_s for item in first_picks])
     later_durations_s = np.maximum.accumulate(durations_s[::-1])[::-1]
-    indexes = np.searchsorted(_DUE_DURATIONS_S, [item.duration_s for item in records], side="right")
-    is_overdue = later_durations_s >= np.append(_DUE_DURATIONS_S, np.inf)[indexes]
+    indexes = np.searchsorted(DUE_DURATIONS_S, [item.duration_s for item in records], side="right")
+    is_overdue = later_durations_s >= np.append(DUE_DURATIONS_S, np.inf)[indexes]
     return is_overdue & ~np.fromiter(map(is_decayed, records), np.bool_)
 
 

@@ -47,6 +47,8 @@ class Tracker:
         self._model = load_model(WEIGHTS_PATH)
         self._tracks: list[Track] = []
         self._refutations: dict[Track, Refutation] = {}
+        self._explaining_quakes: dict[Track, list[KnownQuake]] = {}
+        """The quakes that each absorbed track was last compared with."""
         self._track_count = 0
         self.known_events: Sequence[Solution] = ()
         self.cancelled_events: Sequence[Solution] = ()
@@ -93,6 +95,9 @@ class Tracker:
             track: refutation
             for track, refutation in self._refutations.items()
             if track in self._tracks and now - track.onset.time < PICK_AGE_S_MAX
+        }
+        self._explaining_quakes = {
+            track: quakes for track, quakes in self._explaining_quakes.items() if track in self._tracks
         }
         for track in self._tracks:
             is_due = now >= track.next_update_time and now - track.onset.time < PICK_AGE_S_MAX
@@ -246,7 +251,14 @@ class Tracker:
             for event in events
             if not can_share_p_wave(event, track.solution) or (quakes and same_event is None)
         ]
+        # The expiry of a quake is no evidence that a wave which it has absorbed is a quake of its own.
+        quakes += [
+            quake
+            for quake in self._explaining_quakes.pop(track, ())
+            if now - get_onset(quake.solution).time >= _CODA_DURATION_S
+        ]
         if quakes and self._is_explained(track, quakes + self._describe_crossing_quakes(quakes)):
+            self._explaining_quakes[track] = quakes
             return
         if quakes and same_event:
             # A mark is only an interval, so one of its own could separate the wave from this event too.
