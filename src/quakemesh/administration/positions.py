@@ -8,6 +8,9 @@ from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.network_extent import DISTANCE_LIMIT_KM_MIN, NetworkExtent
 from quakemesh.seismology.types import Station, StationTable
 
+_POSITION_DECIMAL_COUNT = 3
+POSITION_STEP_DEGREES = 10.0**-_POSITION_DECIMAL_COUNT
+
 
 def find_wrong_positions(
     stations: Sequence[Station], known_stations: Sequence[Station], allow_distant: bool
@@ -67,7 +70,7 @@ def round_position(station: Station) -> Station:
     """
     return replace(
         station,
-        latitude=round(station.latitude, 3),
-        longitude=round(station.longitude, 3),
+        latitude=round(station.latitude, _POSITION_DECIMAL_COUNT),
+        longitude=round(station.longitude, _POSITION_DECIMAL_COUNT),
         elevation_m=round(station.elevation_m, -1),
     )

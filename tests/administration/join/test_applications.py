@@ -61,6 +61,8 @@ async def test_invalid_applications_get_their_cause_and_are_not_stored(organizer
     for fields, expected_status, expected_text in [
         ({"name": " \u202e\x1b "}, 400, "name is empty"),
         ({"contact": ""}, 400, "contact is empty"),
+        ({"contact": "Ana"}, 400, "neither an e-mail address nor a phone number"),
+        ({"contact": "ana@example"}, 400, "neither an e-mail address nor a phone number"),
         ({"name": "n" * 101}, 400, "length <= 100"),
         ({"name": "\ud800"}, 400, "invalid application"),
         ({"note": "n" * 5000}, 413, "4096"),
@@ -88,6 +90,14 @@ async def test_closed_page_accepts_nothing(url):
 async def test_repeated_submission_is_one_application(organizer, url):
     results = await asyncio.gather(*(post_application(url, build_submission()) for _ in range(5)))
     assert set(results) == {(201, *list_ids(organizer))}
+
+
+async def test_repeat_from_the_same_building_is_one_application_and_undoes_a_rejection(organizer, url):
+    first, *others = [build_submission(latitude=latitude) for latitude in (37.81, 37.81004, 37.811)]
+    node_ids = await submit_applications(url, first, *others, build_submission(note="the second floor"))
+    assert node_ids[0] == node_ids[1] and len(list_ids(organizer)) == 3
+    organizer.run_command("reject", "--all")
+    assert await submit_applications(url, first) == list_ids(organizer) == node_ids[:1]
 
 
 async def test_rates_are_limited_for_each_client_and_in_total(organizer, monkeypatch):
@@ -181,12 +191,34 @@ async def test_edited_spreadsheet_approves_its_rows_with_their_corrections(organ
 
 async def test_hosts_of_one_building_share_a_site(organizer, url):
     positions = [(37.8201, -122.22), (37.9, -122.3), (37.9002, -122.3), (37.9006, -122.3)]
-    submissions = [build_submission(latitude=north, longitude=east) for north, east in positions]
+    submissions = [
+        build_submission(index, latitude=north, longitude=east)
+        for index, (north, east) in enumerate(positions)
+    ]
     node_ids = await submit_applications(url, *submissions)
     organizer.run_command("approve", "--all", "--yes")
     stations = [get_station(organizer, node_id) for node_id in node_ids]
     assert (stations[0].site_id, stations[0].elevation_m) == ("site-4", 40)
     assert stations[1].site_id == stations[2].site_id != stations[3].site_id
+
+
+async def test_neighbor_of_a_member_that_a_restore_recovered_shares_its_site(organizer):
+    url, root = enable_join_page(organizer.network), organizer.root
+    organizer.run_command("backup", root / "backup", standard_input=PASSPHRASE_INPUT)
+    submissions = [
+        build_submission(index, latitude=latitude, longitude=-122.3004)
+        for index, latitude in enumerate((37.90049, 37.90052, 37.9012))
+    ]
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        node_ids = await submit_applications(url, *submissions)
+    organizer.run_command("approve", node_ids[0])
+    organizer.register_members(node_ids[0], *NODE_IDS[:4])
+    organizer.publish_roster()
+    shutil.move(organizer.directory, root / "lost")
+    organizer.restore_backup(root / "backup", root / "lost/roster.bin")
+    organizer.run_command("approve", "--all", "--yes")
+    site_ids = [get_station(organizer, node_id).site_id for node_id in node_ids]
+    assert site_ids[0] == site_ids[1] != site_ids[2]
 
 
 async def test_application_that_arrives_during_the_confirmation_is_not_approved(organizer, url, monkeypatch):

@@ -47,7 +47,7 @@ async def test_host_applies_over_https_and_enrolls_with_the_downloaded_file(orga
         await page.goto(url)
         await page.click("#locate")
         await expect(page.locator("#position-status")).to_have_text("Position: 37.81235, -122.25")
-        await submit_form(page, MARKUP)
+        await submit_form(page, f"{MARKUP} ana@example.org")
         await expect(page.locator("#receipt-text")).to_contain_text(MARKUP)
         organizer.run_command("approve", "--all", standard_input="y\n")
         organizer.run_command("invite", "--output", root / "codes.csv")
@@ -113,6 +113,27 @@ async def test_errors_keep_the_form_and_a_lost_response_can_be_repeated(organize
         await page.click("#submit")
         await expect(page.locator("#receipt")).to_be_visible()
     assert [(item.latitude, item.longitude) for item in list_submissions(organizer)] == [(37.81, -122.21)]
+
+
+async def test_each_invalid_field_is_named_and_a_decimal_comma_is_read(organizer, url, page):
+    await page.goto(url)
+    await page.fill("#latitude", "37.81, -122.21")
+    await page.fill("#name", "Ana")
+    await page.fill("#contact", "ana@example.org")
+    for selector, invalid_text, valid_text, expected_error in [
+        ("#name", " ", "Ana", "Enter your name"),
+        ("#contact", "ana@example", "+1 (510) 555-0100", "complete e-mail address"),
+        ("#elevation", "1,250", "1250", "elevation in meters"),
+        ("#elevation", "12500", "12,5", "elevation in meters"),
+    ]:
+        await page.fill(selector, invalid_text)
+        await page.click("#submit")
+        await expect(page.locator("#error")).to_contain_text(expected_error)
+        await page.fill(selector, valid_text)
+        await expect(page.locator("#error")).to_be_empty()
+    await page.click("#submit")
+    await expect(page.locator("#receipt")).to_be_visible()
+    assert [item.elevation_m for item in list_submissions(organizer)] == [12.5]
 
 
 async def test_map_shows_the_configured_tiles_and_features(organizer, page):

@@ -18,9 +18,12 @@ import msgspec
 from quakemesh.administration.join.config import Latitude, Longitude
 from quakemesh.formats.csv_table import normalize_text
 from quakemesh.formats.stations_csv import ELEVATION_M_MAX, ELEVATION_M_MIN
+from quakemesh.seismology.geometry import compute_distance_km
 
 PENDING_COUNT_MAX = 10_000
 REJECTED_COUNT_MAX = 10_000
+SITE_RADIUS_KM = 0.03
+"""Nodes this close share a site, so that the hosts of one building cannot form a quorum."""
 APPLICATIONS_SCHEMA = """
 CREATE TABLE IF NOT EXISTS applications (
     node_id TEXT PRIMARY KEY,
@@ -33,6 +36,7 @@ ERASURES_SCHEMA = "CREATE TABLE IF NOT EXISTS erased_applications (node_id TEXT 
 
 _TEXT_LENGTHS_MAX = {"name": 100, "contact": 254, "note": 500}
 """As submitted. Sanitizing can lengthen a text."""
+_CONTACT_PATTERN = re.compile(r"[^\s@]@[^\s@.]+\.[^\s@.]|\d([ ()./-]*\d){4}")
 _ID_BYTES = 5
 _JOINERS = "\N{ZERO WIDTH NON-JOINER}\N{ZERO WIDTH JOINER}"
 _STATE_EXPRESSION = """CASE WHEN node_id IN (SELECT node_id FROM members) THEN 'approved'
@@ -70,7 +74,10 @@ def decode_submission(body: bytes) -> Submission:
     for name, length_max in _TEXT_LENGTHS_MAX.items():
         if (length := len(getattr(submission, name))) > length_max:
             raise ValueError(f"{name} has {length} characters; expected a length <= {length_max}")
-    return sanitize_submission(submission)
+    submission = sanitize_submission(submission)
+    if not _CONTACT_PATTERN.search(submission.contact):
+        raise ValueError("contact has neither an e-mail address nor a phone number")
+    return submission
 
 
 def sanitize_submission(submission: Submission) -> Submission:
@@ -92,6 +99,13 @@ def _sanitize_text(text: str) -> str:
     return normalize_text(re.sub(r';(?=[=+\-@"])', "; ", "".join(characters)))
 
 
+def _is_repeat(submission: Submission, earlier: Submission) -> bool:
+    """Two taps on one building never give the same coordinates."""
+    position = {"latitude": earlier.latitude, "longitude": earlier.longitude}
+    distance_km = compute_distance_km(submission.latitude, submission.longitude, *position.values())
+    return bool(distance_km <= SITE_RADIUS_KM) and msgspec.structs.replace(submission, **position) == earlier
+
+
 def _compute_digest(submission: Submission) -> bytes:
     return hashlib.blake2b(msgspec.json.encode(submission), digest_size=16).digest()
 
@@ -103,12 +117,20 @@ class ApplicationTable:
         connection.execute("PRAGMA secure_delete = ON")
 
     def add_submission(self, submission: Submission) -> str:
-        """Return its `node_id`. A repeated submission, as after a lost response, gets the same one."""
-        if known_applications := self._select_applications("digest = ?", _compute_digest(submission)):
-            return known_applications[0].node_id
+        """Return its `node_id`. A repeated submission gets the same one, and undoes a rejection."""
+        candidates = self._select_applications(
+            "json_extract(submission, '$.contact') = ?", submission.contact
+        )
+        known = next((item for item in candidates if _is_repeat(submission, item.submission)), None)
+        if known and known.state != "rejected":
+            return known.node_id
         query = f"SELECT count(*) FROM applications WHERE {_STATE_EXPRESSION} = 'pending'"
         if self._connection.execute(query).fetchone()[0] >= PENDING_COUNT_MAX:
             raise ApplicationLimitError
+        if known:
+            statement = "UPDATE applications SET rejected_time = NULL WHERE node_id = ?"
+            self._connection.execute(statement, (known.node_id,))
+            return known.node_id
         # Random, because a counter would repeat after a restore, and a digest would let members test guesses.
         while self.find_by_id(node_id := f"host-{secrets.token_hex(_ID_BYTES)}"):
             pass
@@ -152,7 +174,7 @@ class ApplicationTable:
     def list_erased_ids(self) -> set[str]:
         return {node_id for (node_id,) in self._connection.execute("SELECT node_id FROM erased_applications")}
 
-    def _select_applications(self, condition: str, parameter: str | bytes) -> list[Application]:
+    def _select_applications(self, condition: str, parameter: str) -> list[Application]:
         rows = self._connection.execute(
             f"SELECT node_id, {_STATE_EXPRESSION} AS state, received_time, submission FROM applications"
             f" WHERE {condition}",

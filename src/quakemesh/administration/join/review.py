@@ -6,18 +6,15 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from quakemesh.administration.join.applications import Application
+from quakemesh.administration.join.applications import SITE_RADIUS_KM, Application
 from quakemesh.administration.membership import add_entry
-from quakemesh.administration.positions import find_wrong_positions
+from quakemesh.administration.positions import POSITION_STEP_DEGREES, find_wrong_positions, round_position
 from quakemesh.administration.registry import Entry, Registry
 from quakemesh.errors import InputError
 from quakemesh.formats.csv_table import read_table
 from quakemesh.formats.stations_csv import ELEVATION_M_MAX, ELEVATION_M_MIN
-from quakemesh.seismology.geometry import EARTH_RADIUS_KM
-from quakemesh.seismology.types import FloatArray, Station
-
-SITE_RADIUS_KM = 0.03
-"""Nodes this close share a site, so that the hosts of one building cannot form a quorum."""
+from quakemesh.seismology.geometry import EARTH_RADIUS_KM, compute_distance_km
+from quakemesh.seismology.types import FloatArray, Station, StationTable
 
 _EDITABLE_COLUMNS = {
     "latitude": (-90, 90),
@@ -94,11 +91,16 @@ def approve_applications(
     known_stations = registry.list_active_stations()
     index, stations, edited_stations = StationIndex(known_stations, len(applications)), [], []
     submitted_stations = []
+    # A restore recovers members from the roster, which has only their rounded positions.
+    rounded_stations = [item for item in known_stations if item == round_position(item)]
+    rounded_table = StationTable.from_stations(rounded_stations if registry.get_version_min() else [])
     for application in applications:
         stored = get_application(registry, application.node_id)
         if stored.state == "approved":
             continue
         station = _build_station(application, index)
+        if (row := _find_rounded_site(rounded_table, station)) is not None:
+            station = replace(station, site_id=rounded_stations[row].site_id)
         add_entry(registry, Entry(station))
         index.add_station(station)
         stations.append(station)
@@ -112,6 +114,15 @@ def approve_applications(
         raise InputError(f"{next(iter(causes.values()))}\n{summary}")
     registry.log_action(f"approve {len(stations)} applications")
     return stations
+
+
+def _find_rounded_site(rounded: StationTable, station: Station) -> int | None:
+    """Return a row whose position before rounding may have been within `SITE_RADIUS_KM` of `station`."""
+    error = POSITION_STEP_DEGREES / 2
+    latitudes = np.clip(station.latitude, rounded.latitude - error, rounded.latitude + error)
+    longitudes = np.clip(station.longitude, rounded.longitude - error, rounded.longitude + error)
+    distances_km = compute_distance_km(station.latitude, station.longitude, latitudes, longitudes)
+    return int(distances_km.argmin()) if (distances_km <= SITE_RADIUS_KM).any() else None
 
 
 def _build_station(application: Application, index: StationIndex) -> Station:

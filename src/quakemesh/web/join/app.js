@@ -5,10 +5,12 @@ import { createMap } from "./map.js";
 import { LANGUAGE, formatText } from "./texts.js";
 
 const CODE_PATTERN = /^[0-9A-Z]{5}(-[0-9A-Z]{5}){3}$/i;
+// Three digits after a separator could be thousands.
+const ELEVATION_PATTERN = /^(-?\d+([.,]\d{1,2})?)?$/;
 const ACCURACY_M_MAX = 100;
 const DECIMAL_COUNT = 5;
 const TIMEOUT_MS = 30_000;
-const ERROR_KEYS = { 400: "invalidText", 403: "closed", 404: "closed", 413: "invalidText", 422: "outside", 429: "limited" };
+const ERROR_KEYS = { 403: "closed", 404: "closed", 413: "invalidText", 422: "outside", 429: "limited" };
 
 const getElement = (id) => document.getElementById(id);
 
@@ -56,6 +58,7 @@ function showForm(settings) {
       timeout: TIMEOUT_MS,
     }),
   );
+  getElement("form").addEventListener("input", () => showText("error", null));
   getElement("form").addEventListener("submit", async (event) => {
     event.preventDefault();
     showText("error", null);
@@ -70,13 +73,20 @@ function showForm(settings) {
 async function submitApplication() {
   const position = readPosition();
   if (!position) return "invalidPosition";
-  const [name, contact, note, elevation] = ["name", "contact", "note", "elevation"].map((id) => getElement(id).value);
+  const [name, contact, note, elevation] = ["name", "contact", "note", "elevation"].map((id) => getElement(id).value.trim());
+  if (!name) return "missingName";
+  if (!ELEVATION_PATTERN.test(elevation)) return "invalidElevation";
+  const elevationM = elevation ? Number(elevation.replace(",", ".")) : null;
   const response = await fetch("applications", {
     method: "POST",
     headers: { "Content-Type": "application/json" },
-    body: JSON.stringify({ name, contact, note, ...position, elevation_m: elevation ? Number(elevation) : null }),
+    body: JSON.stringify({ name, contact, note, ...position, elevation_m: elevationM }),
     signal: AbortSignal.timeout?.(TIMEOUT_MS),
   });
+  if (response.status === 400) {
+    const field = /contact|elevation_m/.exec(await response.text())?.[0];
+    return { contact: "invalidContact", elevation_m: "invalidElevation" }[field] ?? "invalidText";
+  }
   if (response.status !== 201) return ERROR_KEYS[response.status] ?? "unconfirmed";
   showText("receipt-text", "receipt", { nodeId: (await response.json()).node_id, contact });
   getElement("form").hidden = true;
