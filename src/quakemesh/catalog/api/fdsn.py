@@ -19,7 +19,7 @@ from quakemesh.catalog.event_store import (
     select_events,
 )
 from quakemesh.catalog.events import Event
-from quakemesh.catalog.operators import require_operator
+from quakemesh.catalog.operators import get_bearer_token, require_operator
 from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.catalog.quakeml import AGENCY_ID, MAGNITUDE_TYPE, EventDetail, encode_quakeml, get_event_type
 from quakemesh.formats.timestamps import format_time
@@ -44,14 +44,14 @@ async def list_agencies(request: web.Request) -> web.Response:
 @routes.get(_BASE_PATH + "query")
 async def query_events(request: web.Request) -> web.Response:
     catalog, parameters = request.app[CATALOG], parse_parameters(request, QueryParameters, ALIASES)
-    if parameters.includearrivals:
+    if is_operator := parameters.includearrivals or bool(get_bearer_token(request)):
         await require_operator(request)
-        if parameters.eventid is None:
-            raise web.HTTPBadRequest(text="includearrivals needs eventid")
+    if parameters.includearrivals and parameters.eventid is None:
+        raise web.HTTPBadRequest(text="includearrivals needs eventid")
     if parameters.updatedafter is not None:
         # An uncommitted change has an earlier time than this request, so the client's next would miss it.
         await catalog.wait_for_writers()
-    events = await catalog.read(_select_matching_events, parameters)
+    events = await catalog.read(_select_matching_events, parameters, is_operator)
     if not events:
         return build_no_data_response(parameters.nodata)
     if parameters.format == "text":
@@ -62,10 +62,17 @@ async def query_events(request: web.Request) -> web.Response:
     return web.Response(body=body, content_type="application/xml")
 
 
-def _select_matching_events(connection: sa.Connection, parameters: QueryParameters) -> list[Event]:
+def _select_matching_events(
+    connection: sa.Connection, parameters: QueryParameters, is_operator: bool
+) -> list[Event]:
+    """FDSN cannot mark an event of shadow mode, so only an operator gets those."""
+
+    def is_visible(event: Event) -> bool:
+        return is_operator or not event.is_shadow_mode
+
     if parameters.eventid is not None:
         event = find_event(connection, parameters.eventid)
-        return [] if event is None or event.alert.drill else [event]
+        return [] if event is None or event.alert.drill or not is_visible(event) else [event]
     is_own_magnitude = parameters.magnitudetype.lower() in (MAGNITUDE_TYPE.lower(), "all", "preferred")
     if not is_own_magnitude or {parameters.catalog, parameters.contributor} != {AGENCY_ID}:
         return []
@@ -80,7 +87,7 @@ def _select_matching_events(connection: sa.Connection, parameters: QueryParamete
             "magnitude": (parameters.minmagnitude, parameters.maxmagnitude),
         },
         include_drills=False,
-        predicate=lambda event: _is_match(event, parameters),
+        predicate=lambda event: is_visible(event) and _is_match(event, parameters),
         order_by="magnitude" if parameters.orderby.startswith("magnitude") else "origin_time",
         descending=not parameters.orderby.endswith("-asc"),
         offset=parameters.offset - 1,

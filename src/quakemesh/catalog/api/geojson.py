@@ -34,6 +34,7 @@ async def get_feed(request: web.Request) -> web.Response:
         },
         include_cancelled=False,
         include_drills=False,
+        predicate=lambda event: not event.is_shadow_mode,
     )
     return build_geojson_response(request, await request.app[CATALOG].read(select_events, query))
 
