@@ -4,6 +4,7 @@ import { fetchJson, pollTask } from "./api.js";
 import { createDescriptionList, createElement, createNote } from "./dom.js";
 import { formatCount, formatPosition, formatTime } from "./format.js";
 import { PROBLEM_STYLES } from "./problem-styles.js";
+import { isGatewayOnline } from "./readiness.js";
 
 const DETAILS_INTERVAL_MS = 2000;
 const POPUP_WIDTH_PX = 300;
@@ -11,7 +12,9 @@ const POPUP_MARGIN_PX = 70;
 
 export function openNodePopup({ map, network }, nodeId) {
   const nodeIndex = network.nodes.findIndex((node) => node.node_id === nodeId);
-  const getPosition = () => [network.nodes[nodeIndex].latitude, network.nodes[nodeIndex].longitude];
+  // A gateway has no position.
+  const center = network.nodes[nodeIndex].is_gateway ? map.getCenter() : null;
+  const getPosition = () => center ?? [network.nodes[nodeIndex].latitude, network.nodes[nodeIndex].longitude];
   const createContent = (...parts) => createElement("div", {}, createElement("strong", {}, nodeId), ...parts);
   const width = Math.min(POPUP_WIDTH_PX, map.getSize().x - POPUP_MARGIN_PX);
   const options = { minWidth: width, maxWidth: width, maxHeight: map.getSize().y - POPUP_MARGIN_PX };
@@ -26,7 +29,7 @@ export function openNodePopup({ map, network }, nodeId) {
     const details = await fetchJson(`console/nodes/${nodeIndex}`, { signal: controller.signal });
     const node = network.nodes[nodeIndex];
     const describeMember = node.is_gateway ? describeGateway : describeNode;
-    const content = createContent(...describeProblems(details), describeMember(node, details));
+    const content = createContent(...describeProblems(details), describeMember(node, details, network.getTime()));
     if (!content.isEqualNode(popup.getContent())) popup.setLatLng(getPosition()).setContent(content);
     // A later refresh must not undo the operator's own panning.
     popup.options.autoPan = false;
@@ -43,14 +46,18 @@ function describeProblems({ problems, is_revoked }) {
   });
 }
 
-function describeGateway(node, { contact_time, health }) {
+function describeGateway(node, { contact_time, health }, now) {
+  const isOnline = isGatewayOnline(contact_time, now);
   const test = health?.silent_test;
+  const currentState = {
+    Committee: { true: "reachable", false: "unreachable" }[health?.is_committee_reachable] ?? "unknown",
+    "Silent test": test ? `${formatTime(test.time_ms / 1000)}: ${test.failure ?? "passed"}` : "none yet",
+  };
   return createDescriptionList({
     Role: "gateway",
     Site: node.site_id,
     "Last report": contact_time ? formatTime(contact_time) : "never",
-    Committee: { true: "reachable", false: "unreachable" }[health?.is_committee_reachable] ?? "unknown",
-    "Silent test": test ? `${formatTime(test.time_ms / 1000)}: ${test.failure ?? "passed"}` : "none yet",
+    ...(isOnline ? currentState : { State: "offline" }),
   });
 }
 

@@ -10,6 +10,8 @@ const USUAL_OFFLINE_SHARE_MAX = 0.1;
 const FAILED_SIREN_SHARE_MAX = 0.25;
 const STATE_COLORS = { ok: "#40c057", warning: "#f59f00", failed: "#ff5252" };
 
+export const isGatewayOnline = (contactTime, now) => now - contactTime <= GATEWAY_TIMEOUT_S;
+
 /** `report` is the response of `console/problems`. */
 export function renderReadiness(report, network) {
   renderChecks([
@@ -72,7 +74,7 @@ function describePartitions(partitions, offlineCount, nodeCount) {
 
 function describeGateway({ node_id, contact_time, silent_test, is_committee_reachable, has_sensor_quorum }, now) {
   if (!silent_test && is_committee_reachable === null) return ["failed", `${node_id}: no silent test reported yet.`];
-  if (now - contact_time > GATEWAY_TIMEOUT_S)
+  if (!isGatewayOnline(contact_time, now))
     return ["failed", `${node_id}: no report since ${formatTime(contact_time)}.`];
   if (is_committee_reachable === false) return ["failed", `${node_id}: cannot reach the committee.`];
   if (!has_sensor_quorum) return ["failed", `${node_id}: too few working sensors answer it.`];
