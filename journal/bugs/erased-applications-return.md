@@ -19,3 +19,5 @@ rejected, because a file that a crash had truncated would erase an application.
 **Cost:** One empty file and one row for each erasure. A network that has had a second disk cannot go back to one.
 
 **Tests:** `tests/administration/join/test_copies.py`.
+
+The tester's script for the restore failed on any file on the second disk. Its copy now fails on any file with content, and passes.

@@ -9,3 +9,5 @@
 **Fix:** The script renames the files first, and shreds any renamed ones at each start.
 
 **Test:** `test_power_cut_during_the_erasure_of_the_file_leaves_an_enrolled_card` in `tests/administration/join/test_first_boot.py`.
+
+The tester's script watched the original name. Its copy kills the script once any such file is half overwritten, also requires that none remains, and passes.
