@@ -6,6 +6,7 @@ import json
 import math
 import os
 import re
+import subprocess
 import time
 from collections import Counter
 from ipaddress import IPv4Address
@@ -17,6 +18,7 @@ import pytest
 from benchmarks.latency.stages import RunTrace
 from quakemesh.http.client import send_request
 from quakemesh.simulation.cluster.run_files import load_run
+from support.processes import COMMAND
 from support.real_data import get_data_directory
 from support.waiting import wait_until
 from tests.cluster.commands import TIMEOUT_S, read_checked_report, read_rows, run_command, start_command
@@ -119,6 +121,16 @@ def test_partition_across_two_hosts_with_packed_nodes(tmp_path):
         "check", directories[0], "--lost-host=1", "--output", tmp_path / "partial"
     )
     assert exit_code == 1, output
+
+
+def test_subscribers_are_warned_on_a_computer_that_has_been_suspended(tmp_path):
+    """In this time namespace, CLOCK_BOOTTIME is an hour ahead of CLOCK_MONOTONIC."""
+    prefix = ("unshare", "--time", "--fork", "--boottime=3600")
+    if subprocess.run([*prefix, "true"], check=False).returncode:
+        pytest.skip("a time namespace needs root")
+    arguments = ("simulate", write_scenario(tmp_path, []), *SMALL_CLUSTER, "--output", tmp_path)
+    subprocess.run([*prefix, *COMMAND, *arguments], check=False, timeout=TIMEOUT_S)
+    assert read_checked_report(tmp_path)["verdicts"]["no_missed_quake"]["checked_count"] == 1
 
 
 def test_history_records_which_picks_of_a_lost_disk_were_uploaded(tmp_path):

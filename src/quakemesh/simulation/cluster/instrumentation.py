@@ -94,7 +94,7 @@ class Instrumentation(Observer):
         offsets_s, member = self._host.state.clock_offsets_s.data, self._member
         return Environment(
             get_wall_time=self._get_wall_time if can_be_slow else lambda: time.time() + offsets_s[member],
-            get_monotonic_time=self._get_monotonic_time if can_be_slow else time.monotonic,
+            get_monotonic_time=self._get_monotonic_time if can_be_slow else get_uptime_s,
             is_clock_synchronized=lambda: abs(self._get_clock_offset_s()) <= CLOCK_TOLERANCE_S,
             read_roster=lambda _path, _network_key: self._host.roster,
             wrap_send=lambda send: partial(self._send_datagram, send),
@@ -137,7 +137,7 @@ class Instrumentation(Observer):
         self._write_record(records.Uploaded(self._member, time.time()))
 
     def _get_monotonic_time(self) -> float:
-        return self._throttle.wait_for_cpu() + time.monotonic()
+        return self._throttle.wait_for_cpu() + get_uptime_s()
 
     def _get_wall_time(self) -> float:
         return self._throttle.lead_s + time.time() + self._get_clock_offset_s()
