@@ -7,6 +7,8 @@ settings.register_profile(
 )
 settings.load_profile("deterministic")
 
+pytest_plugins = ["pytester", "support.strict_outcomes"]
+
 
 @pytest.fixture(autouse=True, scope="session")
 def isolate_state_directory(tmp_path_factory):

@@ -169,7 +169,9 @@ def test_home_that_is_cut_off_from_its_relays_is_warned_before_its_own_pick(seed
 
 
 @pytest.mark.xfail(
-    reason="homes behind symmetric routers have no path to each other without a relay", strict=True
+    reason="homes behind symmetric routers have no path to each other without a relay",
+    raises=AssertionError,
+    strict=True,
 )
 def test_side_of_a_partition_without_a_relay_alerts():
     homes = build_homes(PILOTS["symmetric"], first_p_s=20)

@@ -10,7 +10,9 @@ WAVE_POSITIONS = [(0, 0), (6, 0), (0, 6), (6, 6)]
 BURST_POSITIONS = [(east + 1, north + 1) for east, north in WAVE_POSITIONS]
 
 
-@pytest.mark.xfail(reason="without frequencies, the latest picks supply the quorum", strict=True)
+@pytest.mark.xfail(
+    reason="without frequencies, the latest picks supply the quorum", raises=AssertionError, strict=True
+)
 def test_evidence_has_three_true_picks_although_a_burst_has_the_latest():
     stations = build_stations(WAVE_POSITIONS + BURST_POSITIONS)
     wave = [Observation(node, 0.0, 0.1, 0.7) for node in range(4)]

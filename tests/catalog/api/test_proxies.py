@@ -66,7 +66,10 @@ def write_nginx_config(directory, catalog_url):
     [
         False,
         pytest.param(
-            True, marks=pytest.mark.xfail(reason="no header reports the clear-text hop", strict=True)
+            True,
+            marks=pytest.mark.xfail(
+                reason="no header reports the clear-text hop", raises=AssertionError, strict=True
+            ),
         ),
     ],
 )

@@ -20,10 +20,10 @@ SLOW_WARNING_DELAY_S_MAX = 3.0
 
 def could_receive_alert(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> bool:
     """Return whether `member_id` stayed connected to the source of an alert for `quake` while it spread."""
-    return _find_deadline(truth, quake, member_id) < math.inf
+    return find_warning_deadline(truth, quake, member_id) < math.inf
 
 
-def _find_deadline(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> float:
+def find_warning_deadline(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> float:
     """Return when a warning is due at `member_id`, or infinity if it did not stay connected until then."""
     reachability, deadline = truth.reachability, math.inf
     exemptions = reachability.get_exemptions(member_id, quake.first_p_time, quake.first_p_time)
@@ -111,7 +111,9 @@ def _check_deadlines(
             if (delay_s := time - quake.receipts[0].received_time) <= DELIVERY_WINDOW_S:
                 continue
             member_ids = gateway_ids.get(receiver_id, [receiver_id])
-            deadline = min((_find_deadline(truth, quake, item) for item in member_ids), default=math.inf)
+            deadline = min(
+                (find_warning_deadline(truth, quake, item) for item in member_ids), default=math.inf
+            )
             if kind == "subscriber":
                 catch_up_deadline = _find_reconnection_deadline(truth, quake, holders, receiver_id)
                 if truth.reachability.get_outages(receiver_id, quake.first_p_time, deadline):
@@ -160,7 +162,7 @@ def check_missed_quakes(truth: GroundTruth) -> Verdict:
                 continue
             deadline = _find_reconnection_deadline(truth, quake, holders, subscriber_id)
             if any(
-                is_warning_due(truth, quake, gateway_id, _find_deadline(truth, quake, gateway_id))
+                is_warning_due(truth, quake, gateway_id, find_warning_deadline(truth, quake, gateway_id))
                 for gateway_id in gateway_ids
             ) or all(is_warning_due(truth, quake, item, deadline) for item in (subscriber_id, *gateway_ids)):
                 verdict.add_violation("unwarned_subscriber", f"{subscriber_id} received no alert for {name}")
@@ -171,7 +173,7 @@ def check_missed_quakes(truth: GroundTruth) -> Verdict:
                     continue
                 deadline = find_catch_up_deadline(truth, quake, holders, node_id)
                 if is_warning_due(
-                    truth, quake, node_id, min(deadline, _find_deadline(truth, quake, node_id))
+                    truth, quake, node_id, min(deadline, find_warning_deadline(truth, quake, node_id))
                 ):
                     verdict.add_violation("unwarned_node", f"{node_id} received no alert for {name}")
         _check_deadlines(truth, quake, holders, name, verdict)

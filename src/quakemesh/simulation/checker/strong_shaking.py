@@ -31,9 +31,9 @@ ALARM_INTENSITY = 4.0
 STRONG_INTENSITY = 4.5
 """Shaking that rounds to V. The margin allows for the error with which a node measures it."""
 
-_ALARM_DELAY_S_MAX = ALERT_LATENCY_S_MAX + DELIVERY_WINDOW_S
+ALARM_DELAY_S_MAX = ALERT_LATENCY_S_MAX + DELIVERY_WINDOW_S
 # An alarm for an earlier quake also serves one whose P wave follows within this time.
-_ALARM_DURATION_S = 30.0
+ALARM_DURATION_S = 30.0
 _NEIGHBOR_SITE_COUNT = 8
 
 # The signed format of an area. The checker deliberately shares no code with the receivers that it judges.
@@ -71,12 +71,11 @@ def check_strong_shaking(truth: GroundTruth) -> Verdict:
             p_time = quake.quake.p_arrival_times[home]
             if (shaken_time := p_time + shaking.alarm_delays_s.get(home, math.inf)) == math.inf:
                 continue
-            times = (time for time in alarm_times[receiver_id] if time >= p_time - _ALARM_DURATION_S)
-            if (alarm_time := min(times, default=math.inf)) <= shaken_time + _ALARM_DELAY_S_MAX:
+            times = (time for time in alarm_times[receiver_id] if time >= p_time - ALARM_DURATION_S)
+            if (alarm_time := min(times, default=math.inf)) <= shaken_time + ALARM_DELAY_S_MAX:
                 verdict.checked_count += 1
                 continue
-            deadline = _find_alarm_deadline(truth, quake, shaking, receiver_id, home)
-            if deadline > truth.history.end_time or _is_cancelled(truth, quake, receiver_id, deadline):
+            if (deadline := find_due_time(truth, quake, shaking, receiver_id, home)) == math.inf:
                 continue
             verdict.checked_count += 1
             if alarm_time == math.inf:
@@ -85,6 +84,15 @@ def check_strong_shaking(truth: GroundTruth) -> Verdict:
                 kind = "late_alarm" if delay_s > SLOW_WARNING_DELAY_S_MAX else "slow_alarm"
                 verdict.add_violation(kind, f"the alarm of {receiver_id} for {name} was {delay_s:.1f} s late")
     return verdict
+
+
+def find_due_time(
+    truth: GroundTruth, quake: QuakeTruth, shaking: TrueShaking, receiver_id: str, home: int
+) -> float:
+    """Return when the shaking at the node `home` must have alarmed `receiver_id`, or infinity."""
+    deadline = _find_alarm_deadline(truth, quake, shaking, receiver_id, home)
+    is_excused = deadline > truth.history.end_time or _is_cancelled(truth, quake, receiver_id, deadline)
+    return math.inf if is_excused else deadline
 
 
 def _is_cancelled(truth: GroundTruth, quake: QuakeTruth, receiver_id: str, deadline: float) -> bool:
@@ -136,7 +144,7 @@ def _find_alarm_deadline(
         for node in nodes:
             if len(site_ids | {stations[node].site_id}) > _NEIGHBOR_SITE_COUNT:
                 break
-            interval = (min(p_times[node], p_times[home]), time + _ALARM_DELAY_S_MAX)
+            interval = (min(p_times[node], p_times[home]), time + ALARM_DELAY_S_MAX)
             if p_times[node] < math.inf and _is_connected(
                 truth, stations[node].node_id, receiver_id, interval
             ):
@@ -145,14 +153,14 @@ def _find_alarm_deadline(
         return neighbors
 
     time = start_time
-    while time < math.inf and _is_receiving(truth, receiver_id, (p_times[home], time + _ALARM_DELAY_S_MAX)):
+    while time < math.inf and _is_receiving(truth, receiver_id, (p_times[home], time + ALARM_DELAY_S_MAX)):
         neighbors = select_neighbors(time)
         strong = [node for node in neighbors if get_strong_time(node) <= time]
         strong_count, site_count = (
             len({stations[node].site_id for node in group}) for group in (strong, neighbors)
         )
         if 2 * strong_count >= site_count and geometry.has_quorum(strong):
-            deadline = time + _ALARM_DELAY_S_MAX
+            deadline = time + ALARM_DELAY_S_MAX
             return math.inf if _is_alert_forbidden(truth, neighbors, deadline) else deadline
         time = min((later for later in map(get_strong_time, neighbors) if later > time), default=math.inf)
     return math.inf

@@ -1,6 +1,5 @@
 """When each siren and subscriber was alarmed for each quake: `alarms.csv`, and its summary."""
 
-import itertools
 import math
 from collections.abc import Sequence
 from pathlib import Path
@@ -12,8 +11,7 @@ from quakemesh.formats.csv_table import format_rows, write_table
 from quakemesh.formats.timestamps import format_time
 from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.ground_motion import compute_intensity
-from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, Station
-from quakemesh.simulation.checker.detection import could_receive_alert
+from quakemesh.seismology.types import FloatArray, IndexArray, Station
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
 from quakemesh.simulation.checker.measurements import summarize_values
 from quakemesh.simulation.checker.verdict import Verdict
@@ -52,7 +50,8 @@ class QuakeAlarms:
         self.intensities = intensities
         self.s_arrival_times = s_arrival_times
         self.alarm_times, self.issue_times = np.full((2, len(intensities)), math.inf)
-        self.has_alert = np.zeros(len(intensities), dtype=np.bool_)
+        self.warning_times = np.full(len(intensities), math.inf)
+        """When each grouped resident got its first version."""
         self._version_times = {
             (item.alert.event_id, item.alert.version): item.received_time for item in reversed(quake.receipts)
         }
@@ -75,7 +74,7 @@ class QuakeAlarms:
 
 
 def collect_alarms(run: RecordedRun, truth: GroundTruth) -> list[QuakeAlarms]:
-    receivers = _list_receivers(run.plan)
+    receivers = list_receivers(run.plan)
     home_nodes = np.array(list(map(run.plan.get_home_node, receivers.tolist())))
     quakes = []
     for quake_index, quake in enumerate(truth.quakes):
@@ -95,23 +94,10 @@ def collect_alarms(run: RecordedRun, truth: GroundTruth) -> list[QuakeAlarms]:
             alarms.add_alarms(
                 rows[is_alarm], times_ms[is_alarm] / 1000, delivered.event_id, delivered.version
             )
-            alarms.has_alert[rows] = True
+            np.minimum.at(alarms.warning_times, rows, times_ms / 1000)
     for alarms in quakes:
         alarms.add_skipped_versions(run.plan.world.stations, home_nodes)
     return quakes
-
-
-def check_resident_groups(
-    plan: Plan, truth: GroundTruth, quakes: Sequence[QuakeAlarms], verdict: Verdict
-) -> None:
-    receivers = _list_receivers(plan)
-    for alarms, (group, subscribers) in itertools.product(quakes, plan.resident_groups.items()):
-        start = receivers.searchsorted(subscribers.start)
-        unwarned_count = np.count_nonzero(~alarms.has_alert[start : start + len(subscribers)])
-        if unwarned_count and alarms.quake.expect_alert and _is_served(plan, truth, alarms.quake, group):
-            time = format_time(alarms.quake.quake.origin_time)
-            message = f"{unwarned_count} of {plan.member_ids[group]} missed the quake at {time}"
-            verdict.add_violation("unwarned_subscriber", message)
 
 
 def check_group_versions(run: RecordedRun, verdict: Verdict) -> None:
@@ -121,17 +107,6 @@ def check_group_versions(run: RecordedRun, verdict: Verdict) -> None:
             f"{item.stream_count} streams of {run.plan.member_ids[item.member]} received event "
             f"{item.event_id} version {item.version} after the same or a higher one",
         )
-
-
-def _is_served(plan: Plan, truth: GroundTruth, quake: QuakeTruth, group: int) -> bool:
-    """Return whether a gateway of `group` kept running, with an upstream gateway that the alert reached."""
-    ids, interval = plan.member_ids, (quake.first_p_time, quake.first_p_time + PICK_AGE_S_MAX)
-    return any(
-        could_receive_alert(truth, quake, ids[upstream])
-        for gateway in plan.list_chained_gateways(group)
-        if not truth.reachability.get_outages(ids[gateway], *interval)
-        for upstream in plan.list_gateways(gateway)
-    )
 
 
 def list_sounding_versions(alarms: QuakeAlarms) -> list[dict[str, Any]]:
@@ -175,7 +150,7 @@ def summarize_alarms(quakes: Sequence[QuakeAlarms]) -> dict[str, Any]:
 
 def write_alarms(path: Path, plan: Plan, quakes: Sequence[QuakeAlarms]) -> None:
     """A city has millions of rows, so each receiver's cells are formatted once. The others need no quotes."""
-    receivers = format_rows(_describe_receiver(plan, receiver) for receiver in _list_receivers(plan).tolist())
+    receivers = format_rows(_describe_receiver(plan, receiver) for receiver in list_receivers(plan).tolist())
     write_table(path, _COLUMNS, [])
     with path.open("a", encoding="utf-8", newline="") as file:
         for quake_index, alarms in enumerate(quakes):
@@ -194,7 +169,7 @@ def _format_times(times: FloatArray) -> list[str]:
     return [texts.get(time, "") for time in times.tolist()]
 
 
-def _list_receivers(plan: Plan) -> IndexArray:
+def list_receivers(plan: Plan) -> IndexArray:
     return np.array([*range(plan.node_count), *plan.all_subscribers])
 
 

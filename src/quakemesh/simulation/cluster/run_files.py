@@ -19,13 +19,13 @@ from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import list_host_members
 from quakemesh.simulation.cluster.alarms import (
     check_group_versions,
-    check_resident_groups,
     collect_alarms,
     write_alarms,
 )
 from quakemesh.simulation.cluster.compaction import expand_records, unpack_columns
 from quakemesh.simulation.cluster.record_files import read_records
 from quakemesh.simulation.cluster.report import Report, build_report
+from quakemesh.simulation.cluster.resident_checks import check_group_alarms, check_group_warnings
 from quakemesh.simulation.cluster.run_history import AppliedFault, RecordedRun
 from quakemesh.simulation.faults import Fault
 from quakemesh.simulation.plan import Plan, RunSettings
@@ -110,7 +110,8 @@ def check_run(
         raise InputError("the run ended before host 0 read the catalog; pass it as --lost-host 0")
     result = check_history(run.history)
     alarms = collect_alarms(run, result.truth)
-    check_resident_groups(run.plan, result.truth, alarms, result.verdicts["no_missed_quake"])
+    check_group_warnings(run.plan, result.truth, alarms, result.verdicts["no_missed_quake"])
+    check_group_alarms(run.plan, result.truth, alarms, result.verdicts["strong_shaking"])
     check_group_versions(run, result.verdicts["one_event"])
     manifests = list(map(read_manifest, host_directories))
     process_count = sum(manifest.process_count for manifest in manifests)
