@@ -1,11 +1,17 @@
 """The magnitude of a long rupture, once its shaking has ended."""
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.quakes.cases import draw_network, generate_quake_case
-from quakemesh.replay.engine import Replay
+from quakemesh.replay.engine import ReceivedPick, Replay
+from quakemesh.seismology.detector import Detector
+from quakemesh.seismology.tracking.joint_solution import refine_solution
 from quakemesh.seismology.tracking.site_records import StrongShakingRecords
-from quakemesh.seismology.types import Observation
+from quakemesh.seismology.types import Observation, PhaseHint
+from tests.seismology.networks import draw_stations
+from tests.seismology.test_identity import observe_polarized_wave
 
 
 def build_record(duration_s, peak_amplitude, recent_amplitude):
@@ -34,3 +40,31 @@ def test_only_a_long_record_ends_before_its_coda(earlier, latest, expected):
     records = StrongShakingRecords()
     records.add_records([build_record(*earlier), build_record(*latest)])
     assert list(records.remove_codas([build_record(*latest)])) == [build_record(*expected)]
+
+
+def detect_backlog(stations, picks, start_time):
+    """Return the last detection of a detector that starts with the latest update of each earlier pick."""
+    detector = Detector(stations, np.arange(len(stations.latitude)))
+    for pick in picks:
+        if pick.received_time < start_time:
+            detector.add_observation(pick.observation)
+    detector.evaluate(start_time)
+    return detector.evaluate(start_time + 1).detections[0]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_detector_that_starts_in_the_coda_does_not_lower_the_magnitude(seed):
+    case = generate_quake_case("long", "test", seed, draw_network(seed, 15, 30))
+    *_, alert = Replay(case.stations, shaking_interval_s=1.0).process_picks(case.picks)
+    detection = detect_backlog(case.stations, case.picks, case.quakes[0].first_p_time + 27)
+    assert refine_solution(case.stations, alert.solution, [detection]).magnitude >= alert.solution.magnitude
+
+
+def test_backlog_of_a_short_quake_replaces_its_first_estimate():
+    stations = draw_stations(12, side_km=10)
+    observations = observe_polarized_wave(stations, 0.0, 0.1, PhaseHint.P)
+    picks = [ReceivedPick(0.0, 0, item) for item in observations]
+    detection = detect_backlog(stations, picks, observations[0].arrival_time + 5)
+    first = replace(detection.solution, magnitude=4.5, magnitude_uncertainty=1.0)
+    assert detection.is_backlog
+    assert refine_solution(stations, first, [detection]).magnitude == detection.solution.magnitude < 4.5

@@ -133,6 +133,7 @@ class Proposal(_Record, frozen=True, tag=6):
     observations: bytes
     evidence: Evidence
     event_id: EventId | None = None
+    is_backlog: bool = False
 
 
 class ShakingReport(_Record, frozen=True, tag=24):

@@ -8,6 +8,7 @@ from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from quakemesh.mesh.consensus.event_merging import KnownEvent
 from quakemesh.mesh.consensus.event_planner import EventPlanner
@@ -247,7 +248,7 @@ class Replay:
         )
         if evidence:
             sample = sample_observations(self._stations, detection, PROPOSAL_OBSERVATION_COUNT)
-            self._planner.add_detection(index, Detection(detection.solution, sample), evidence, now)
+            self._planner.add_detection(index, replace(detection, observations=sample), evidence, now)
             self._start_timer(_PLANNER, now if is_new else now + _UPDATE_CHECK_INTERVAL_S)
         else:
             self._start_timer(index, now + _EVIDENCE_RETRY_INTERVAL_S)

@@ -176,7 +176,11 @@ class Solution(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Detection(msgspec.Struct, frozen=True):
-    """A wave that passed the noise test, with its P picks (a sample, if many) in order of arrival."""
+    """A wave that passed the noise test, with its P picks (a sample, if many) in order of arrival.
+
+    `is_backlog` means that the detector received those seconds late, and has missed their earlier updates.
+    """
 
     solution: Solution
     observations: tuple[Observation, ...]
+    is_backlog: bool = False

@@ -243,9 +243,8 @@ class ProposalTable:
         # A sender with a later roster version may include nodes that are unknown here.
         node_count = len(self._member.roster)
         known = tuple(observation for observation in observations if observation.node_index < node_count)
-        return Detection(
-            proposal.solution, known or tuple(pick.to_observation() for pick in proposal.evidence)
-        )
+        known = known or tuple(pick.to_observation() for pick in proposal.evidence)
+        return Detection(proposal.solution, known, proposal.is_backlog)
 
     def _list_matching_entries(self, district: int, entry: _Entry) -> list[_Entry]:
         solution = replace(entry.proposal.solution, is_refuted=False)

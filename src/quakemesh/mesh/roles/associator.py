@@ -240,9 +240,8 @@ class Associator(RoleMachine):
             return
         sample = sample_observations(self._member.roster.stations, detection, PROPOSAL_OBSERVATION_COUNT)
         records = b"".join(map(pack_observation, sample))
-        proposal = Proposal(
-            track.track_id, self._clock.wall_ms, detection.solution, records, track.evidence, track.event_id
-        )
+        content = (detection.solution, records, track.evidence, track.event_id, detection.is_backlog)
+        proposal = Proposal(track.track_id, self._clock.wall_ms, *content)
         if track.event_id is None and track.proposed_solution is None:
             self._view.start_snapshot(detection.solution.origin_time)
         track.proposed_solution, track.proposed_time = detection.solution, self._clock.monotonic

@@ -18,12 +18,13 @@ SMALL_SITE_COUNT = 50
 """With up to this many sites, the first S picks can arrive before the P picks suffice for a decision."""
 
 NEIGHBOR_COUNT = 56
+LATE_DELAY_S_MAX = 8.0
 _BLOCK_SIZE_MAX = 12
 _DISTANCE_COUNT_MAX = 16_384  # In memory at once.
 _REGION_BLOCK_COUNT = 7
 _OUTLIER_SHARE = 0.01
 # A node is late from the first of these delays, and faulty from the second.
-_LATE_DELAY_RANGE_S = (1.2, 8.0)
+_LATE_DELAY_RANGE_S = (1.2, LATE_DELAY_S_MAX)
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 

@@ -11,6 +11,7 @@ from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import search_wave, select_evenly, thin_data
 from quakemesh.seismology.geometry import LocalProjection
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
+from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S
 from quakemesh.seismology.tracking.events import are_contradictory, can_cause_onset
 from quakemesh.seismology.tracking.location import find_explained_picks, sample_hypocenters
 from quakemesh.seismology.tracking.solutions import build_p_wave, build_solution, get_onset
@@ -65,12 +66,29 @@ def refine_solution(stations: StationTable, previous: Solution, detections: Sequ
         and solution.magnitude <= previous.magnitude
     ):
         return previous
+    if solution.magnitude < previous.magnitude:
+        complete = [item for item in detections if not _lacks_shaking(item, previous)]
+        if len(complete) < len(detections):
+            return refine_solution(stations, previous, complete)
     return replace(
         solution,
         onset_time=onset.time,
         onset_latitude=onset.latitude,
         onset_longitude=onset.longitude,
         separation_ms=previous.separation_ms,
+    )
+
+
+def _lacks_shaking(detection: Detection, previous: Solution) -> bool:
+    """Return whether `previous` may rest on amplitude updates that the detector of `detection` has missed.
+
+    A backlog has at best the latest update of each pick. That of a long record no longer shows the duration
+    of the strong shaking, and so fits a far smaller quake too.
+    """
+    durations_s = [item.duration_s for item in detection.observations]
+    return detection.is_backlog and (
+        detection.solution.magnitude_uncertainty >= previous.magnitude_uncertainty
+        or 2 * sum(duration_s > DECAY_UPDATE_DURATIONS_S[0] for duration_s in durations_s) >= len(durations_s)
     )
 
 

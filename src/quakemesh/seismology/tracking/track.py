@@ -16,7 +16,12 @@ from quakemesh.seismology.association.candidate import (
     build_window,
 )
 from quakemesh.seismology.association.pick_buffer import ONSET_DURATION_S, UNCLAIMED, PickBuffer
-from quakemesh.seismology.association.site_map import SMALL_SITE_COUNT, SiteMap, mark_first_occurrences
+from quakemesh.seismology.association.site_map import (
+    LATE_DELAY_S_MAX,
+    SMALL_SITE_COUNT,
+    SiteMap,
+    mark_first_occurrences,
+)
 from quakemesh.seismology.association.wave import Wave, WaveData
 from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import search_wave, select_evenly, thin_data
@@ -159,6 +164,10 @@ class Track:
         self._origin: OriginEstimate | None = None
         error_s = _PICK_DELAY_S - compute_median(picks.delays_s[candidate.rows[:_ONSET_PICK_COUNT]]).item()
         self.clock_error_s = error_s if abs(error_s) > _CLOCK_ERROR_S_MIN else 0.0
+        # A late station sends all its updates, whatever its delay.
+        self._is_backlog = _PICK_DELAY_S - error_s > UPDATE_DURATIONS_S[-1] + (
+            LATE_DELAY_S_MAX if sites.has_late_wave else 0.0
+        )
         self._magnitude_max = -math.inf
         self._path_km_max = math.inf
         self._site_peaks = np.zeros(sites.site_count)
@@ -179,7 +188,7 @@ class Track:
 
     @property
     def detection(self) -> Detection:
-        return Detection(self.solution, self._source_observations)
+        return Detection(self.solution, self._source_observations, self._is_backlog)
 
     @property
     def peak_amplitude(self) -> float:
