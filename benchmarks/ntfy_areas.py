@@ -72,7 +72,7 @@ async def measure_alarms(options, directory):
     network = Network()
     coverage = compute_coverage(network, options.area_km2)
     async with contextlib.AsyncExitStack() as stack:
-        url = await stack.enter_async_context(run_ntfy(directory, **{"visitor-subscription-limit": 100_000}))
+        url = await stack.enter_async_context(run_ntfy(directory))
         config = NtfyAreasConfig(url, TOKEN)
         distances_km = {
             f"quake-{format_topic_suffix(area, language)}": compute_distance_km(

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import json
+import re
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import aiohttp
 
@@ -18,6 +20,17 @@ TOKEN = "tk_" + 29 * "a"
 _USER = "gateway:$2a$10$YLiO8U21sX1uhZamTLJXHuxgVC0Z/GKISibrKCLohPgtG7yIxSk4C:user"
 
 
+def read_documented_settings():
+    """Return the manual's `server.yml`, without the settings that name other hosts."""
+    manual = (Path(__file__).parents[2] / "docs/outputs.md").read_text()
+    (block,) = re.findall(r"```yaml\n(.*?)```", manual, re.DOTALL)
+    return {
+        name: json.loads(value) if re.fullmatch(r'\d+|true|false|".*"', value) else value
+        for name, value in (line.partition("  #")[0].split(": ", 1) for line in block.splitlines())
+        if not name.startswith(("upstream-", "base-url"))
+    }
+
+
 @contextlib.asynccontextmanager
 async def run_ntfy(directory, **settings):
     """Yield its URL. Anyone can read the topics `quake-*`, and only `TOKEN` can write them."""
@@ -26,16 +39,15 @@ async def run_ntfy(directory, **settings):
         "listen-http": address,
         "log-level": "warn",
         "cache-file": str(directory / "cache.db"),
-        "cache-duration": "1m",
-        "cache-startup-queries": "pragma journal_mode = WAL; pragma synchronous = normal;",
         "visitor-request-limit-exempt-hosts": "127.0.0.1",
         "auth-file": str(directory / "auth.db"),
-        "auth-default-access": "deny-all",
         "auth-users": [_USER],
         "auth-tokens": [f"gateway:{TOKEN}"],
         "auth-access": ["gateway:quake-*:read-write", "everyone:quake-*:read-only"],
     }
-    (config_file := directory / "server.yml").write_text(json.dumps(defaults | settings))
+    (config_file := directory / "server.yml").write_text(
+        json.dumps(read_documented_settings() | defaults | settings)
+    )
     with subprocess.Popen([NTFY, "serve", "--config", config_file]) as process:
         try:
             await wait_for_port(port)
@@ -45,12 +57,12 @@ async def run_ntfy(directory, **settings):
 
 
 @contextlib.asynccontextmanager
-async def subscribe_to_topics(url, topics):
-    """Yield a growing list of their messages, each with the monotonic `received_time`."""
+async def subscribe_to_topics(url, topics, event_types=("message",)):
+    """Yield a growing list of their events, each with the monotonic `received_time`."""
 
     async def read_messages():
         async for line in response.content:
-            if (event := json.loads(line))["event"] == "message":
+            if (event := json.loads(line))["event"] in event_types:
                 messages.append(event | {"received_time": time.monotonic()})
 
     messages, timeout = [], aiohttp.ClientTimeout()

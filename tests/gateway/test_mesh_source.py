@@ -258,3 +258,36 @@ async def test_node_that_was_down_during_the_cancellation_stops_its_siren(
     await wait_until(lambda: any(item.certificate.alert.status == "cancelled" for item in deliveries))
     start_node()
     await wait_until(cancel_file.exists)
+
+
+@pytest.mark.parametrize("cause", ["two sites", "quarantine"])
+async def test_network_without_a_possible_quorum_cannot_warn(
+    network, mesh_configs, start_service, exit_stack, monkeypatch, cause
+):
+    async def fetch_tested_health():
+        async with aiohttp.request("GET", f"http://127.0.0.1:{port}/health") as response:
+            health = await response.json()
+        test = health["silent_test"]
+        return test and "not quarantined" in (test["failure"] or "not quarantined") and health
+
+    members = [
+        msgspec.structs.replace(
+            member,
+            station=msgspec.structs.replace(
+                member.station, site_id=f"home-{index % 2 if cause == 'two sites' else index}"
+            ),
+            address=("127.0.0.1", find_free_port()),
+            is_gateway=index == 5,
+            is_quarantined=cause == "quarantine" and index < 2,
+        )
+        for index, member in enumerate(network.members)
+    ]
+    mesh_configs[0].roster_file.write_bytes(build_roster(network.signing_key, members))
+    monkeypatch.setattr(silent_test, "STAGE_TIMEOUT_S", 2.0)
+    for mesh in mesh_configs[:-1]:
+        await exit_stack.enter_async_context(open_endpoint(mesh, Environment(), lambda _effects: None))
+    port = find_free_port()
+    start_service(run_gateway(GatewayConfig(mesh_configs[-1], port=port, silent_test=SilentTestConfig(1))))
+    await wait_for_port(port)
+    health = await wait_until(fetch_tested_health)
+    assert not health["can_warn"] and health["silent_test"]["failure"]

@@ -39,7 +39,7 @@ class Ntfy:
     def __init__(self, start_program, directory):
         self.port, self._start_program, self._directory = find_free_port(), start_program, directory
 
-    async def start(self, exempts_gateways=True):
+    async def start(self, exempts_gateways=True, cache_duration="1m"):
         exempt_hosts = READER_ADDRESS + exempts_gateways * ",127.0.0.1"
         self.process = await self._start_program(
             *(self.port, "ntfy", "serve", "--listen-http", f"127.0.0.1:{self.port}"),
@@ -50,6 +50,7 @@ class Ntfy:
                 "pragma journal_mode = WAL;",
             ),
             *("--visitor-request-limit-exempt-hosts", exempt_hosts),
+            *("--visitor-subscription-limit", "100000", "--cache-duration", cache_duration),
         )
 
     def build_config(self, topics=("area",), port=None):
@@ -142,7 +143,7 @@ async def publish_claim(server, delivery):
     alert = delivery.certificate.alert
     claim = claims.Claim(1, "sound", alert.event_id, alert.issued_time)
     if isinstance(server, Ntfy):
-        url = f"http://127.0.0.1:{server.port}/area/{encode_claim(claim)}/clear"
+        url = f"http://127.0.0.1:{server.port}/area-gateways/{encode_claim(claim)}/clear"
         async with aiohttp.request("PUT", url, raise_for_status=True):
             return
     async with aiomqtt.Client("127.0.0.1", server.port, identifier="claimant") as client:
@@ -279,6 +280,17 @@ async def test_cancellation_names_the_alarm_of_the_other_side_of_a_partition(net
     else:
         await wait_for_ids(server, 3)
         assert server.records[-1]["linked_event_ids"] == ["east"]
+
+
+async def test_gateway_that_missed_a_cancellation_sends_no_alarm_after_it(network, server, start_gateways):
+    first, second = await start_gateways(server.build_config(), server.build_config())
+    first.publish(alarm := network.issue_alert(age_s=-600))
+    await wait_for_ids(server, 1)
+    first.publish(network.issue_alert(status="cancelled"))
+    await (wait_for_ids(server, 1, priority=3) if isinstance(server, Ntfy) else wait_for_ids(server, 2))
+    sent_ids = await server.list_ids()
+    second.publish(alarm)
+    assert await list_alarms_before_drills(network, server, [second]) == sent_ids
 
 
 @pytest.mark.parametrize("is_topic_read_first", [True, False])
@@ -483,9 +495,16 @@ class TestNtfy:
                 gateway.publish(delivery)
             assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
-    async def test_long_cache_duration_is_logged(self, server, start_gateways, caplog):
-        await start_gateways(server.build_config())
-        assert "can sound an expired alarm for 720 minutes" in caplog.text
+    @pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="ntfy can neither expire nor delete one cached message"
+    )
+    async def test_phone_that_reconnects_gets_no_expired_alarm(self, network, server, start_gateways):
+        (gateway,) = await start_gateways(server.build_config())
+        gateway.publish(network.issue_alert())
+        await wait_for_ids(server, 1)
+        gateway.publish(network.issue_alert(age_s=60))
+        await asyncio.sleep(2)
+        assert await server.list_ids() == []
 
     async def test_later_explanation_replaces_the_earlier_one(self, network, server, start_gateways):
         (gateway,) = await start_gateways(server.build_config())
@@ -650,6 +669,35 @@ async def test_outage_of_ntfy_is_reported_before_an_alarm_needs_it(
     await wait_until(lambda: has_problem(False))
 
 
+@pytest.mark.parametrize("server", [Mosquitto], indirect=True)
+async def test_status_is_offline_while_the_sensors_near_the_position_are_down(server, start_gateways):
+    async def has_status(expected):
+        return await server.read_payloads("quakemesh/status") == [expected]
+
+    (gateway,) = await start_gateways(server.build_config())
+    await wait_until(lambda: has_status(b"online"))
+    gateway.coverage = replace(gateway.coverage, rows=((9, 0, 0),), lost_rows=((0, -1, 1),))
+    await wait_until(lambda: has_status(b"offline"))
+    gateway.coverage = replace(gateway.coverage, rows=((0, -1, 1),), lost_rows=((9, 0, 0),))
+    await wait_until(lambda: has_status(b"online"))
+
+
+async def test_discovery_is_repeated_when_home_assistant_starts(
+    start_program, start_gateway, tmp_path, exit_stack
+):
+    async def announce_start():
+        await client.publish("homeassistant/status", "online", 1)
+        return len(client.messages)
+
+    await (server := Mosquitto(start_program, tmp_path, exit_stack)).start("retain_available false\n")
+    async with asyncio.timeout(TIMEOUT_S), aiomqtt.Client("127.0.0.1", server.port) as client:
+        await client.subscribe("homeassistant/event/#")
+        await start_gateway(**server.build_config())
+        first = await anext(client.messages)
+        await wait_until(announce_start)
+        assert (await anext(client.messages)).payload == first.payload
+
+
 async def test_broker_that_hides_the_claims_delays_no_alarm(
     network, start_program, start_gateways, tmp_path, exit_stack, monkeypatch
 ):
@@ -668,9 +716,8 @@ async def test_short_cache_drops_an_alarm_and_loses_no_cancellation(
     async def is_cache_empty():
         return not await server.list_ids()
 
-    for name in ("CACHE_DURATION", "MANAGER_INTERVAL"):
-        monkeypatch.setenv(f"NTFY_{name}", "5s")
-    await (server := Ntfy(start_program, tmp_path)).start()
+    monkeypatch.setenv("NTFY_MANAGER_INTERVAL", "5s")
+    await (server := Ntfy(start_program, tmp_path)).start(cache_duration="5s")
     (gateway,) = await start_gateways(server.build_config())
     gateway.publish(network.issue_alert())
     await wait_for_ids(server, 1)

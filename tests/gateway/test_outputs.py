@@ -174,8 +174,9 @@ async def test_two_gateways_on_one_ntfy_topic_sound_once_and_survive_either(netw
     url, gateways = f"{ntfy_url}/centro", []
     async with asyncio.timeout(TIMEOUT_S), aiohttp.request("GET", f"{url}/json") as response:
         for _ in range(2):
-            gateways.append(await start_gateway(ntfy=(NtfyConfig(url, LATITUDE, LONGITUDE),)))
-            await anext(read_ntfy_events(response, "message_clear"))
+            async with aiohttp.request("GET", f"{url}-gateways/json") as claims:
+                gateways.append(await start_gateway(ntfy=(NtfyConfig(url, LATITUDE, LONGITUDE),)))
+                await anext(read_ntfy_events(claims, "message_clear"))
         messages, delivery = read_ntfy_events(response, "message"), network.issue_alert("a")
         for gateway in gateways:
             gateway.publish(delivery)

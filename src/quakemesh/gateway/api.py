@@ -41,6 +41,14 @@ class Coverage(msgspec.Struct, frozen=True):
     def count_areas(self) -> int:
         return sum(last - first + 1 for _, first, last in self.rows or ())
 
+    def is_lost(self, area: "Area") -> bool:
+        center = Area.from_position(self.latitude, self.longitude)
+        row, column = (
+            area.latitude_index - center.latitude_index,
+            area.longitude_index - center.longitude_index,
+        )
+        return any(row == index and first <= column <= last for index, first, last in self.lost_rows)
+
 
 class Heartbeat(msgspec.Struct, frozen=True):
     """The `status` event: the first on every stream, then periodic. `time` is the gateway's Unix time."""

@@ -1,6 +1,7 @@
 """The region in which the network detects nearby quakes, coarse enough to publish."""
 
 import math
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from itertools import chain, groupby, product
 
@@ -55,13 +56,17 @@ class CoverageMap:
         )
         return Coverage(*self._circle, rows, lost_rows)
 
+    def has_quorum(self, working_sensors: _Sensors) -> bool:
+        return bool(self._find_quorum_areas(working_sensors))
+
     def _find_quorum_areas(self, sensors: _Sensors) -> list[Area]:
         """Return the areas of `sensors` that have a quorum nearby."""
         is_near = _compute_distances_km(list(sensors), list(sensors)) <= QUORUM_DISTANCE_KM_MAX + _AREA_KM
         node_counts = is_near @ np.array([len(nodes) for nodes in sensors.values()], int)
-        site_counts = is_near @ np.array(
-            [len(set(self._site_indexes[list(nodes)])) for nodes in sensors.values()], int
-        )
+        # A site on the border of two areas counts in one.
+        site_areas = {self._site_indexes[node]: area for area, nodes in sensors.items() for node in nodes}
+        area_site_counts = Counter(site_areas.values())
+        site_counts = is_near @ np.array([area_site_counts[area] for area in sensors], int)
         has_quorum = (node_counts >= QUORUM_NODE_COUNT) & (site_counts >= QUORUM_SITE_COUNT)
         return [area for area, is_included in zip(sensors, has_quorum, strict=True) if is_included]
 

@@ -21,6 +21,8 @@ class CoverageMonitor:
         self.coverage: Coverage | None = None
         self.sensor_count: int | None = None
         """The working sensors, counting at most a quorum in each area."""
+        self.has_quorum = False
+        """Whether the working sensors that are not quarantined can complete a quorum anywhere."""
 
     async def run(self, endpoint: MeshEndpoint) -> None:
         """The computations run in a thread, so that they hold up no alert."""
@@ -38,5 +40,6 @@ class CoverageMonitor:
             node.silent_test.probed_nodes.clear()
             if sensors != (sensors := survey.get_working_sensors()):
                 self.coverage = await run_in_daemon_thread(partial(coverage_map.compute_coverage, sensors))
+                self.has_quorum = await run_in_daemon_thread(partial(coverage_map.has_quorum, sensors))
             self.sensor_count = sum(map(len, sensors.values()))
             duration_s = min(PROBE_INTERVAL_S, 2 * duration_s)

@@ -19,7 +19,7 @@ from quakemesh.gateway.trust import TrustStore
 from quakemesh.mesh.roles.silent_test import RESEND_INTERVAL_S
 from quakemesh.protocol.messages import Role
 from quakemesh.protocol.silent_test import SilentTestProof
-from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
 from quakemesh.waiting import wait_for_event
 
 _logger = logging.getLogger(__name__)
@@ -140,7 +140,7 @@ class SilentTester:
         if (endpoint := self._source.endpoint) is None:
             raise _StageError("the gateway has no roster yet")
         origin, resend_time = endpoint.node.silent_test, time.monotonic()
-        deadline = resend_time + STAGE_TIMEOUT_S
+        deadline, coverage = resend_time + STAGE_TIMEOUT_S, self._source.coverage_monitor
         while (now := time.monotonic()) < deadline:
             if now >= resend_time:
                 endpoint.execute_effects(endpoint.node.send_silent_test(test_id, endpoint.read_clock()))
@@ -150,11 +150,16 @@ class SilentTester:
             # Associators that reach no committee form an emergency one, which can warn but signs no test.
             can_detect = has_quorum and origin.highest_role in (Role.ASSOCIATOR, Role.COMMITTEE)
             self._source.can_detect |= can_detect
-            if has_quorum and (proof := origin.get_proof()) is not None:
+            if has_quorum and coverage.has_quorum and (proof := origin.get_proof()) is not None:
                 return proof
         self._source.can_detect = can_detect
         if origin.sensing_nodes and not has_quorum:
             raise _StageError(f"fewer than {QUORUM_NODE_COUNT} nodes with a working sensor answered")
+        if has_quorum and not coverage.has_quorum:
+            raise _StageError(
+                f"no {QUORUM_NODE_COUNT} working sensors that are not quarantined are near each other "
+                f"at {QUORUM_SITE_COUNT} sites"
+            )
         raise _StageError(_MESH_FAILURES[origin.highest_role])
 
 

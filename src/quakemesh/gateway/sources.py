@@ -118,6 +118,7 @@ class MeshSource(Source):
                 publish(EpochsUpdate(tuple(chain.changes), tuple(chain.rival_changes)))
             roster_version, self._is_chain_published = roster.version, True
             can_warn = endpoint.node.is_committee_reachable() and self.can_detect
+            can_warn &= self.coverage_monitor.has_quorum
             clock_offset_s = endpoint.node.compute_clock_offset_s(endpoint.read_clock())
             coverage = self.coverage_monitor.coverage
             publish(StatusUpdate(can_warn, clock_offset_s or 0.0, roster.is_shadow_mode, coverage))

@@ -20,6 +20,8 @@ from quakemesh.warning.tables import WARNING_COUNT_MAX, WarningTable
 
 TAKEOVER_DELAY_S = 1.0
 
+_MESSAGE_TIME_ERROR_S = 2.0
+"""ntfy gives both its clock and the time of a message in whole seconds."""
 _RANK_MAX = 3
 """Each restart leaves the claims of another sender ID on the topic."""
 
@@ -69,12 +71,18 @@ class TopicLog:
     def has_claim(self, claim: Claim) -> bool:
         return claim in self._claims
 
-    def compute_delay_s(self, own_claim: Claim, action: Action) -> float:
-        """A gateway that cannot read its claim comes after those that it has read."""
-        event_ids, sender_ids = self._list_event_ids(action), set()
+    def has_cancellation_claim(self, action: Action) -> bool:
+        return any(item.kind == "cancel" and item.event_id in action.state.event_ids for item in self._claims)
+
+    def compute_delay_s(self, own_claim: Claim, action: Action | None) -> float:
+        """A gateway that cannot read its claim comes after those that it has read. A notice has no action."""
+        event_ids, sender_ids = (
+            {own_claim.event_id} if action is None else self._list_event_ids(action),
+            set(),
+        )
         for claim in sorted(self._claims, key=self._claims.__getitem__):
             is_concurrent = abs(claim.issued_time - own_claim.issued_time) < ALARM_DURATION_S
-            if claim.kind == action.kind and claim.event_id in event_ids and is_concurrent:
+            if claim.kind == own_claim.kind and claim.event_id in event_ids and is_concurrent:
                 if claim.sender_id == own_claim.sender_id:
                     break
                 sender_ids.add(claim.sender_id)
@@ -92,6 +100,8 @@ class TopicLog:
             if own_ids or not action.state.event_ids.isdisjoint(messages):
                 return own_ids
             return alarm_ids if messages else [action.warning_id]
+        if self._is_cancelled(action):
+            return []
         start_time = action.version.alert.issued_time - ALARM_DURATION_S
         return [] if any(messages[key][0] > start_time for key in alarm_ids) else [action.warning_id]
 
@@ -104,6 +114,18 @@ class TopicLog:
             and claim.event_id in action.state.event_ids
             and claim.issued_time > own_claim.issued_time
             for claim in self._claims
+        )
+
+    def _is_cancelled(self, action: Action) -> bool:
+        """Return whether the topic has a cancellation of the alarm's version, which this gateway has missed.
+
+        One that is known here, or that precedes the version, has ended only another ID of the warning.
+        """
+        alert = action.version.alert
+        messages = filter(None, map(self._last_messages.get, alert.related_event_ids))
+        return not action.state.list_cancellations() and any(
+            is_cancellation and message_time + _MESSAGE_TIME_ERROR_S >= alert.issued_time
+            for message_time, is_cancellation in messages
         )
 
     def _list_event_ids(self, action: Action) -> set[str]:

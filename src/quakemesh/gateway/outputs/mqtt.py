@@ -17,7 +17,7 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 from quakemesh.formats.timestamps import format_time
-from quakemesh.gateway.api import REPLAY_DURATION_S
+from quakemesh.gateway.api import REPLAY_DURATION_S, Area
 from quakemesh.gateway.config import MqttConfig
 from quakemesh.gateway.connector import DISCARD_ON_CLOSE_OPTION
 from quakemesh.gateway.feed import STATUS_INTERVAL_S
@@ -59,6 +59,8 @@ class MqttOutput(Output):
         self._alarm_topic = f"{config.topic}/alarm"
         self._claim_topic = f"{config.topic}/gateway"
         self._sent_topic = f"{config.topic}/sent"
+        self._birth_topic = f"{config.discovery_prefix}/status"
+        self._has_birth_message = asyncio.Event()
         self._sender_id = create_sender_id()
         self._log = TopicLog(context.state.warnings)
         self._has_received = asyncio.Event()
@@ -100,7 +102,9 @@ class MqttOutput(Output):
                 tasks.create_task(self._retry_subscriptions(client, refused_topics))
             self._set_problem("delivery", None)
             await client.publish_payload(self._claim_topic, "")
-            await self._publish_discovery(client)
+            await self._publish_discovery(client, qos=1)
+            if not self._may_retain:
+                tasks.create_task(self._repeat_discovery(client))
             tasks.create_task(self._publish_status(client))
             tasks.create_task(self._send_messages(functools.partial(self._publish_message, client)))
             await client.wait_for_disconnection()
@@ -112,10 +116,20 @@ class MqttOutput(Output):
             await asyncio.sleep(_RESUBSCRIPTION_DELAY_S)
             topics = await client.subscribe_topics(topics)
 
+    async def _repeat_discovery(self, client: MqttClient) -> None:
+        """Without a retained discovery, Home Assistant needs it again whenever it announces its start."""
+        await client.subscribe_topics([self._birth_topic])
+        while await self._has_birth_message.wait():
+            self._has_birth_message.clear()
+            await self._publish_discovery(client, qos=0)
+
     def _handle_message(self, topic: str, payload: bytes, is_retained: bool) -> None:
         self._is_readable |= topic == self._claim_topic
         self._has_received.set()
-        if topic != self._status_topic:
+        if topic == self._birth_topic != self._status_topic:
+            if payload == b"online" and not is_retained:
+                self._has_birth_message.set()
+        elif topic != self._status_topic:
             with contextlib.suppress(msgspec.DecodeError, ValueError, RecursionError):
                 if topic == self._alarm_topic:
                     record = msgspec.json.decode(payload, type=_AlarmRecord)
@@ -133,7 +147,7 @@ class MqttOutput(Output):
         else:
             self._online_time = time.monotonic()
 
-    async def _publish_discovery(self, client: MqttClient) -> None:
+    async def _publish_discovery(self, client: MqttClient, qos: int) -> None:
         object_id = self._config.topic.replace("/", "_")
         entity = {
             "name": "Earthquake alarm",
@@ -156,7 +170,7 @@ class MqttOutput(Output):
         for component, payload in (("event", entity), ("binary_sensor", status_entity)):
             topic = f"{self._config.discovery_prefix}/{component}/{object_id}/config"
             try:
-                await client.publish_payload(topic, json.dumps(payload), qos=1, retain=self._may_retain)
+                await client.publish_payload(topic, json.dumps(payload), qos, retain=self._may_retain)
             except (aiomqtt.MqttError, RefusedMessageError) as error:
                 _logger.warning("%s: Home Assistant cannot discover the entities: %s", self._label, error)
                 return
@@ -167,7 +181,7 @@ class MqttOutput(Output):
         try:
             while True:
                 is_online = self._state.can_warn and not self._state.status.is_shadow_mode
-                is_online &= "position" not in self._problems
+                is_online &= "position" not in self._problems and not self._has_lost_coverage()
                 status = "online" if is_online else "offline"
                 if self._is_reported_offline.is_set():
                     self._is_reported_offline.clear()
@@ -185,6 +199,12 @@ class MqttOutput(Output):
             # The broker discards the will on an orderly disconnection.
             with contextlib.suppress(aiomqtt.MqttError):
                 await client.publish_payload(self._status_topic, "offline", retain=self._may_retain)
+
+    def _has_lost_coverage(self) -> bool:
+        coverage, config = self._state.status.coverage, self._config
+        return coverage is not None and coverage.is_lost(
+            Area.from_position(config.latitude, config.longitude)
+        )
 
     async def _publish_message(self, client: MqttClient, message: Message) -> None:
         action, topic = message.action, self._config.topic

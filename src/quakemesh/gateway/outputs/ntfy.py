@@ -3,17 +3,20 @@
 import asyncio
 import contextlib
 import json
+import time
 
 from cachetools import FIFOCache
 
 from quakemesh.gateway.config import NtfyConfig
+from quakemesh.gateway.outputs import claims
 from quakemesh.gateway.outputs.claims import Claim, TopicLog
 from quakemesh.gateway.outputs.errors import RefusedMessageError
 from quakemesh.gateway.outputs.messages import Message
+from quakemesh.gateway.outputs.ntfy_polls import TopicEvent
+from quakemesh.gateway.outputs.ntfy_ringing import STOP_SEQUENCE_ID, RingingStopper
 from quakemesh.gateway.outputs.ntfy_server import (
     REQUEST_ERRORS,
     NtfyServer,
-    TopicEvent,
     UncachedMessageError,
     decode_claim,
 )
@@ -27,6 +30,8 @@ REPLACEMENT_DELAY_S = 180
 ALARM_PRIORITY = 5
 
 _SERVER_DELAY_S_MIN = 11  # The server refuses a time that is less than 10 s ahead, in whole seconds.
+_TAKEOVER_ROUND_COUNT_MAX = 5
+"""A gateway that is still sending after so many delays is too slow, and a repeat is the lesser harm."""
 _MAINTENANCE_INTERVAL_S = 0.5
 _MAINTENANCE_RETRY_DELAY_S = 5.0
 _DEFAULT_PRIORITY, _SILENT_PRIORITY = 3, 2
@@ -55,12 +60,14 @@ class NtfyOutput(Output):
         """By sequence ID: what a phone shows, once the scheduled messages have been sent."""
         self._replacement_lock = asyncio.Lock()
         """Keeps a replacement from overtaking, and so replacing, a cancellation."""
-        server.topics.append(config)
+        self._ringing = RingingStopper(server, config, context.state, self._read_topic)
+        server.add_topic(config)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(super().run())
             tasks.create_task(self._replace_alarms())
+            tasks.create_task(self._ringing.run())
 
     async def _run_connection(self) -> None:
         await self._send_messages(self._send_message)
@@ -72,7 +79,11 @@ class NtfyOutput(Output):
         if action is not None:
             if notice is not None and not self._server.has_spare_request(alarm_count=2):
                 return self._postpone_message(message)  # Alarms may need the remaining requests.
-            await self._wait_for_turn(message, action)
+            await self._wait_for_turn(message, Claim.from_action(self._server.sender_id, action))
+        elif notice is not None and notice.type == "notice":
+            await self._wait_for_turn(
+                message, Claim(self._server.sender_id, "explain", notice.key, notice.issued_time)
+            )
         async with self._server.message_semaphore:
             if self._is_due(message):
                 await self._publish_message(message)
@@ -92,26 +103,60 @@ class NtfyOutput(Output):
                 raise RefusedMessageError("the server cannot store messages") from error
             raise
 
-    async def _wait_for_turn(self, message: Message, action: Action) -> None:
-        server, claim = self._server, Claim.from_action(self._server.sender_id, action)
-        has_read_topic = not server.shares_claims
-        self._add_events(await server.claim_message(self._config, claim), has_messages=has_read_topic)
+    async def _wait_for_turn(self, message: Message, claim: Claim) -> None:
+        server, action = self._server, message.action
+        # With shared claims, the first attempt at an alarm costs no request but its own.
+        reads = [self._read_topic()] if not server.shares_claims and server.has_spare_request() else []
+        await asyncio.gather(self._exchange_claims(claim), *reads)
         if delay_s := self._log.compute_delay_s(claim, action):
-            if action.kind != "explain" and not self._log.list_missing_ids(action):
-                return
-            await asyncio.sleep(delay_s)
-        elif has_read_topic or (message.is_alarm and message.attempt_count == 1):
+            return await self._wait_for_other_gateway(message, delay_s)
+        is_first_attempt = message.is_alarm and message.attempt_count == 1
+        if action is not None and is_first_attempt and not self._log.has_cancellation_claim(action):
             return
         # A request that finds the message costs no more than the message would.
-        if delay_s or server.has_spare_request():
-            self._add_events(await server.read_events(self._config))
+        if not reads and server.has_spare_request():
+            await self._read_topic()
 
-    def _add_events(self, events: list[TopicEvent], has_messages: bool = True) -> None:
+    async def _exchange_claims(self, own_claim: Claim) -> None:
+        for event in await self._server.claim_message(self._config, own_claim):
+            if event.event != "message" and (claim := decode_claim(event.sequence_id)) is not None:
+                self._log.add_claim(claim)
+
+    async def _wait_for_other_gateway(self, message: Message, delay_s: float) -> None:
+        """One that is still working through its topics would send the message too."""
+        for _ in range(_TAKEOVER_ROUND_COUNT_MAX if self._is_missing(message) else 0):
+            start_time = time.monotonic()
+            await asyncio.sleep(delay_s)
+            await self._read_topic()
+            if not self._is_missing(message):
+                return self._server.record_discovery()
+            await asyncio.sleep(0)  # The other topics of the same poll record theirs.
+            if not self._server.has_active_sender(start_time):
+                return
+            delay_s = claims.TAKEOVER_DELAY_S
+
+    def _is_missing(self, message: Message) -> bool:
+        action, notice = message.action, message.notice
+        if notice is None:
+            return action is not None and bool(self._log.list_missing_ids(action))
+        shown = self._last_events.get(_get_notice_sequence_id(message))
+        if action is None:
+            return shown is None
+        claim, body = (
+            Claim.from_action(self._server.sender_id, action),
+            notice.wordings[self._config.language].body,
+        )
+        return (shown and shown.message) != body and not self._log.has_later_explanation(claim, action)
+
+    async def _read_topic(self) -> None:
+        self._add_events(await self._server.read_events(self._config))
+
+    def _add_events(self, events: list[TopicEvent]) -> None:
         for event in events:
             if event.event != "message":
-                if (claim := decode_claim(event.sequence_id)) is not None:
-                    self._log.add_claim(claim)
-            elif has_messages and event.sequence_id:
+                if event.sequence_id == STOP_SEQUENCE_ID:
+                    self._ringing.record_stop()
+            elif event.sequence_id:
                 self._last_events[event.sequence_id] = event
                 is_cancellation = event.title in (
                     self._texts["cancelled_title"],
@@ -120,6 +165,10 @@ class NtfyOutput(Output):
                 if is_cancellation or self._is_alarm(event):
                     message_time = event.time - self._server.get_time() + self._state.get_time()
                     self._log.add_message(event.sequence_id, message_time, is_cancellation)
+                    end_time = min(event.time, self._server.get_time())
+                    self._ringing.set_end_time(
+                        event.sequence_id, end_time if is_cancellation else event.time + REPLACEMENT_DELAY_S
+                    )
 
     def _is_alarm(self, event: TopicEvent) -> bool:
         """Somebody else's urgent message must not be replaced."""
@@ -153,19 +202,17 @@ class NtfyOutput(Output):
                 await self._publish_text(sequence_id, self._describe_action(action), priority)
 
     async def _publish_notice(self, message: Message, wording: Wording) -> None:
-        if (action := message.action) is None or message.notice is None:
+        if self._is_missing(message):
             priority = _DEFAULT_PRIORITY if message.key[0] == "operator" else _SILENT_PRIORITY
-            return await self._publish_text(message.message_id, wording, priority)
-        sequence_id = f"explanation-{message.notice.key}"
-        shown, claim = self._last_events.get(sequence_id), Claim.from_action(self._server.sender_id, action)
-        if (shown and shown.message) != wording.body and not self._log.has_later_explanation(claim, action):
-            await self._publish_text(sequence_id, wording, _SILENT_PRIORITY)
+            await self._publish_text(_get_notice_sequence_id(message), wording, priority)
 
     async def _replace_alarms(self) -> None:
         """ntfy has no expiry time, and iPhones fetch an alarm from its cache. So the server replaces it."""
         server, has_read_cache = self._server, False
         while True:
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
+            if not self._queue and server.check_time > self._failure_time:
+                self._set_problem("delivery", None)  # The message has expired, so no attempt will clear it.
             async with server.maintenance_lock:
                 # Before it is due, a replacement uses no request that a sequence of quakes could need.
                 alarm = self._find_unreplaced_alarm()
@@ -222,3 +269,9 @@ class NtfyOutput(Output):
         await self._server.post_message(self._config, headers, body)
         fields = (sequence_id, wording.title, wording.body, priority)
         self._add_events([TopicEvent("message", self._server.get_time(), 0.0, *fields)])
+
+
+def _get_notice_sequence_id(message: Message) -> str:
+    """An explanation replaces the earlier one of its event."""
+    assert message.notice is not None
+    return message.message_id if message.action is None else f"explanation-{message.notice.key}"

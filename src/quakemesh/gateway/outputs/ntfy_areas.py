@@ -26,6 +26,7 @@ AREA_COUNT_MAX = 1000
 """About 24,000 km²."""
 
 _LABEL = "ntfy_areas"
+_SERVER_LABEL = "server"
 _WRITE_DELAY_S = 0.5
 
 
@@ -75,7 +76,7 @@ class AreaPublisher:
         self._problems: dict[str, str] = {}
         self._reported_status: OutputStatus | None = None
         self._context = OutputContext(report_status=self._record_status)
-        self._server = NtfyServer("server", self._record_status, config.build_topic("gateways"))
+        self._server = NtfyServer(_SERVER_LABEL, self._record_status, config.build_topic("gateways"))
         self._outputs: dict[Area, list[_AreaOutput]] = {}
         self._coverage: Coverage | None = None
         self._tasks: asyncio.TaskGroup | None = None
@@ -139,12 +140,14 @@ class AreaPublisher:
         return output
 
     def _record_status(self, status: OutputStatus) -> None:
-        """Report the oldest problem for all, since one failure of the server affects every topic."""
+        """Report the oldest problem of a topic for all, since a failure of the server affects every one."""
         if status.problem is None:
             self._problems.pop(status.name, None)
         else:
             self._problems[status.name] = status.problem
-        summary = OutputStatus(_LABEL, next(iter(self._problems.values()), None))
+        other_problems = (problem for name, problem in self._problems.items() if name != _SERVER_LABEL)
+        problems = filter(None, (self._problems.get(_SERVER_LABEL), next(other_problems, None)))
+        summary = OutputStatus(_LABEL, "; ".join(problems) or None)
         if summary != self._reported_status:
             self._reported_status = summary
             self._report_status(summary)

@@ -77,6 +77,8 @@ class Output(ABC):
         self._held_ids: set[str] = set()
         """The warnings that are planned again at the next status."""
         self._problems: dict[str, str] = {}
+        self._failure_time = math.inf
+        """The monotonic time of the last attempt, if that failed for a temporary reason."""
         self._has_new_message = asyncio.Event()
         self._retry_delay_s = _RETRY_DELAY_S_MIN
 
@@ -150,6 +152,7 @@ class Output(ABC):
                 status = get_error_status(error)
                 cause = f"status {status}" if status else type(error).__name__
                 self._set_problem("delivery", f"its last attempt failed with {cause}")
+                self._failure_time = time.monotonic()
                 if status != HTTPStatus.TOO_MANY_REQUESTS and any(key[0] == "sound" for key in self._queue):
                     self._retry_delay_s = min(self._retry_delay_s, _ALARM_RETRY_DELAY_S_MAX)
             self._drop_expired_messages()
@@ -224,6 +227,7 @@ class Output(ABC):
         except RefusedMessageError as error:
             _logger.error("%s: %s", self._label, error)
             self._set_problem("delivery", str(error))
+        self._failure_time = math.inf
         if self._queue.get(message.key) is not message:
             return
         del self._queue[message.key]
