@@ -39,7 +39,7 @@ class Subscriber:
 
     `write` must not block or raise. The owner must remove the subscriber from the fan-out while it has data
     buffered, and before the socket is closed. Either all subscribers of a fan-out have `tls`, with the same
-    buffers, or none. The last three fields belong to `Fanout`.
+    buffers, or none. The last four fields belong to `Fanout`.
     """
 
     audience: Audience
@@ -49,6 +49,7 @@ class Subscriber:
     batch: "Batch | None" = None
     received: tuple[AlertFrames, ...] = ()
     since_time: float = math.inf
+    backlog: tuple[AlertFrames, ...] = ()
 
     def write_frames(self, frames: bytes) -> None:
         self.write(frames if self.tls is None else self.tls.encrypt_data(frames))

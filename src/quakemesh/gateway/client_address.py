@@ -9,16 +9,24 @@ _IPV6_PREFIX_LENGTH = 56
 
 
 def get_client_address(request: web.Request) -> str:
-    """A reverse proxy on this host appends its client's address to X-Forwarded-For."""
     assert request.remote is not None
-    if ipaddress.ip_address(request.remote.removeprefix("::ffff:")).is_loopback:
-        return request.headers.get("X-Forwarded-For", request.remote).rpartition(",")[2].strip()
-    return request.remote
+    return find_client_address(request.remote, request.headers.get("X-Forwarded-For"))
+
+
+def find_client_address(peer_host: str, forwarded_for: str | None) -> str:
+    """A reverse proxy on this host appends its client's address to X-Forwarded-For."""
+    if forwarded_for is not None and ipaddress.ip_address(peer_host.removeprefix("::ffff:")).is_loopback:
+        return forwarded_for.rpartition(",")[2].strip()
+    return peer_host
 
 
 def get_client_network(request: web.Request) -> str:
+    return find_client_network(get_client_address(request))
+
+
+def find_client_network(address: str) -> str:
     """One IPv6 customer has a whole prefix."""
-    address = get_client_address(request).removeprefix("::ffff:")
+    address = address.removeprefix("::ffff:")
     with contextlib.suppress(ValueError):
         return str(ipaddress.IPv6Network((address, _IPV6_PREFIX_LENGTH), strict=False))
     return address

@@ -25,6 +25,7 @@ from quakemesh.gateway.frames import AlertFrames
 from quakemesh.gateway.heartbeats import HeartbeatSchedule
 from quakemesh.gateway.pacing import Pacer
 from quakemesh.gateway.priority import Priority, Ranking, Urgency
+from quakemesh.seismology.types import PICK_AGE_S_MAX
 from quakemesh.uptime import get_uptime_s
 from quakemesh.waiting import wait_for_event
 from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
@@ -110,26 +111,47 @@ class Fanout:
         return bool(self._queues or self._background_queue) or self._heartbeats.next_time <= get_uptime_s()
 
     def add_subscriber(self, subscriber: Subscriber, replay: Replay = _DEFAULT_REPLAY) -> bytes:
-        """Return the frames that the caller must write to bring `subscriber` up to date.
+        """Return the frames of the current warnings, which the caller must write at once.
 
-        Those of the last `REPLAY_DURATION_S` come first, then the older ones that `replay` selects.
+        `take_backlog` then has the rest of the last `REPLAY_DURATION_S`, and the older ones of `replay`.
         """
         batch = subscriber.batch = self._find_open_batch(subscriber.audience)
         batch.add_subscriber(subscriber)
         self._stream_count += 1
         received, subscriber.received = subscriber.received, ()
-        recent_time = self._get_wall_time() - REPLAY_DURATION_S
+        now, wall_time = get_uptime_s(), self._get_wall_time()
+        recent_time = wall_time - REPLAY_DURATION_S
         # A subscriber that resumes keeps its start time, however long its socket was full.
         since_time = subscriber.since_time = min(subscriber.since_time, replay.since_time, recent_time)
-        recent, older = [], []
-        for frames in (event.newest for event in self._events.values() if event.newest not in received):
-            if frames.alert.issued_time > recent_time:
-                recent.append(frames)
-            elif frames.alert.issued_time > since_time and frames.key not in replay.known_keys:
-                older.append(frames)
-        return b"".join(
-            item.get_frame(batch.audience.stream_format, get_uptime_s()) for item in recent + older
-        )
+        newest, sent = [event.newest for event in self._events.values()], set(received)
+        sent.difference_update(subscriber.backlog)
+        # A live version needs the other IDs of its warning, one of which may have cancelled it.
+        live_ids = {key for item in newest if now <= item.version.deadline for key in item.warning_event_ids}
+        current: list[AlertFrames] = []
+        recent: list[AlertFrames] = []
+        older: list[AlertFrames] = []
+        for frames in (item for item in newest if item not in sent):
+            if (issued_time := frames.alert.issued_time) <= since_time:
+                continue
+            age_s_max = REPLAY_DURATION_S if frames.alert.event_id in live_ids else PICK_AGE_S_MAX
+            if issued_time > wall_time - age_s_max:
+                current.append(frames)
+            elif frames.key not in replay.known_keys:
+                (recent if issued_time > recent_time else older).append(frames)
+        subscriber.backlog = (*recent, *older)
+        return b"".join(item.get_frame(batch.audience.stream_format, now) for item in current)
+
+    def take_backlog(self, subscriber: Subscriber, size: int) -> bytes:
+        """Return the next frames, up to about `size` bytes. A replaced version is left to the batch."""
+        data, count = b"", 0
+        for frames in subscriber.backlog:
+            if len(data) >= size:
+                break
+            count += 1
+            if (event := self._events.get(frames.alert.event_id)) is not None and event.newest is frames:
+                data += frames.get_frame(subscriber.audience.stream_format, get_uptime_s())
+        subscriber.backlog = subscriber.backlog[count:]
+        return data
 
     def remove_subscriber(self, subscriber: Subscriber) -> None:
         """Stop writing to `subscriber`. If added again, it gets only the newest versions that it missed."""
@@ -191,6 +213,9 @@ class Fanout:
         for event in self._events.values():
             if event.outdated:
                 self._plan_writes(event, now)
+
+    def has_alarm_writes(self) -> bool:
+        return not self._has_no_alarm.is_set()
 
     async def wait_for_alarm_writes(self) -> None:
         """Return once no queued write can sound an alarm."""

@@ -62,6 +62,7 @@ class AlertFrames:
         self.alarm_area = version.alert.get_alarm_area()
         first_time_s = min(item.alert.get_first_issue().time_s for item in state.versions)
         self.may_repeat_alarm = version.alert.issued_time - first_time_s >= ALARM_DURATION_S
+        self.warning_event_ids = state.event_ids
         self._state = state
         self._relations = state.event_ids, frozenset(version.alert.related_event_ids)
         self._cache: dict[StreamFormat, tuple[float, bytes]] = {}

@@ -19,8 +19,10 @@ from urllib.parse import parse_qsl
 
 from quakemesh.gateway.api import ALERTS_PATH, Area, StreamFormat
 from quakemesh.gateway.batch import Audience, Subscriber
+from quakemesh.gateway.bulk_writes import BulkPacer
 from quakemesh.gateway.fanout import EncodeFrame, Fanout, Replay
 from quakemesh.gateway.priority import round_threshold
+from quakemesh.gateway.stream_shares import StreamShares, identify_client
 from quakemesh.gateway.tls import TlsBuffers, TlsTransport
 from quakemesh.seismology.alarm_area import INTENSITY_MAX, INTENSITY_MIN
 
@@ -31,6 +33,10 @@ REQUEST_TIMEOUT_S = 120.0
 
 REQUEST_RESERVE_COUNT = 256
 """Connections above the limit on streams, so that a full worker still answers /health and says it is full."""
+
+_CHAINED_RESERVE_COUNT = 64
+"""Of those, the streams of other gateways. Two full partners would otherwise take each other for dead."""
+_BACKLOG_CHUNK_BYTES = 4 * 1024
 
 # Small, so that a stalled reader is noticed after a few frames and finds few old versions when it resumes.
 _SEND_BUFFER_BYTES = 8 * 1024
@@ -104,6 +110,7 @@ class Listener:
         partner_urls: Container[str],
     ) -> None:
         self.fanout = fanout
+        self.bulk_pacer = BulkPacer(fanout.has_alarm_writes)
         self.encode_heartbeat = encode_heartbeat
         self.encode_explanations = encode_explanations
         self.stream_count_max = stream_count_max
@@ -114,6 +121,26 @@ class Listener:
         self.backups: defaultdict[str | None, set[Connection]] = defaultdict(set)
         """By `Audience.first_url`."""
         self.request_deadlines: dict[Connection, float] = {}
+        self.shares = StreamShares(stream_count_max)
+        self.surplus: dict[Connection, None] = {}
+        """The streams beyond their client's share."""
+        self.reserved: set[Connection] = set()
+        """The streams of other gateways that began while the worker was full."""
+
+    def admit_stream(self, connection: "Connection", request: StreamRequest, is_surplus: bool) -> bool:
+        """Return whether there is room for it, after closing a less important stream if needed."""
+        if len(self.streams) - len(self.reserved) < self.stream_count_max:
+            return True
+        if is_surplus:
+            return False
+        if self.surplus:
+            self.surplus.popitem()[0].evict_stream()
+            return True
+        if not request.is_spare and self.evict_backup():
+            return True
+        if request.audience.is_chained and len(self.reserved) < _CHAINED_RESERVE_COUNT:
+            self.reserved.add(connection)
+        return connection in self.reserved
 
     def evict_backup(self) -> bool:
         """Close a backup, and return whether there was one.
@@ -124,8 +151,7 @@ class Listener:
         if not urls:
             return False
         connection = self.backups[max(urls, key=lambda url: (url is not None, len(self.backups[url])))].pop()
-        self.streams.remove(connection)
-        connection.transport.abort()
+        connection.evict_stream()
         return True
 
     def abort_overdue_requests(self) -> None:
@@ -140,11 +166,13 @@ class Listener:
 
 class Connection(asyncio.Protocol):
     __slots__ = (
+        "_client",
         "_create_http_protocol",
         "_explanations_hash",
         "_head",
         "_http_protocol",
         "_listener",
+        "_start_time",
         "_subscriber",
         "transport",
     )
@@ -153,6 +181,9 @@ class Connection(asyncio.Protocol):
         self._create_http_protocol = create_http_protocol
         self._listener = listener
         self._head = b""
+        self._client: str | None = None
+        """The one whose share has this stream."""
+        self._start_time = time.monotonic()
         self._explanations_hash = 0
         self._subscriber: Subscriber | None = None
         self._http_protocol: asyncio.Protocol | None = None
@@ -173,13 +204,31 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._listener.request_deadlines.pop(self, None)
-        self._listener.streams.discard(self)
         if self._subscriber is not None:
-            self._listener.backups[self._subscriber.audience.first_url].discard(self)
+            self._release_stream(self._subscriber)
+            self._listener.bulk_pacer.withdraw_write(self._write_backlog)
             self._listener.fanout.remove_subscriber(self._subscriber)
             self._subscriber = None
         elif self._http_protocol is not None:
             self._http_protocol.connection_lost(exc)
+
+    def evict_stream(self) -> None:
+        assert self._subscriber is not None
+        self._release_stream(self._subscriber)
+        self.transport.abort()
+
+    def _release_stream(self, subscriber: Subscriber) -> None:
+        listener = self._listener
+        for connections in (
+            listener.streams,
+            listener.reserved,
+            listener.backups[subscriber.audience.first_url],
+        ):
+            connections.discard(self)
+        listener.surplus.pop(self, None)
+        if self._client is not None:
+            listener.shares.remove_stream(self._client)
+            self._client = None
 
     def pause_writing(self) -> None:
         if self._subscriber is not None:
@@ -189,8 +238,9 @@ class Connection(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         if self._subscriber is not None:
-            if frames := self._listener.fanout.add_subscriber(self._subscriber) + self._take_explanations():
+            if frames := self._listener.fanout.add_subscriber(self._subscriber):
                 self._subscriber.write_frames(frames)
+            self._submit_backlog(self._subscriber)
         elif self._http_protocol is not None:
             self._http_protocol.resume_writing()
 
@@ -215,26 +265,32 @@ class Connection(asyncio.Protocol):
     def _route_request(self) -> None:
         head, self._head = self._head, b""
         if match := _STREAM_REQUEST.match(head):
-            self._start_stream((match[1] or b"").decode())
+            self._start_stream((match[1] or b"").decode(), head)
             return
         self._listener.request_deadlines[self] = time.monotonic() + REQUEST_TIMEOUT_S
         self._http_protocol = self._create_http_protocol()
         self._http_protocol.connection_made(self.transport)
         self._http_protocol.data_received(head)
 
-    def _start_stream(self, query: str) -> None:
+    def _start_stream(self, query: str, head: bytes) -> None:
         listener = self._listener
         try:
-            audience, replay, is_spare = parse_stream_query(query, listener.partner_urls)
+            audience, replay, _ = request = parse_stream_query(query, listener.partner_urls)
         except ValueError as error:
             self._reject_request(HTTPStatus.BAD_REQUEST, str(error))
             return
-        if len(listener.streams) >= listener.stream_count_max and (is_spare or not listener.evict_backup()):
+        client = identify_client((self.transport.get_extra_info("peername") or ("",))[0], head)
+        if not listener.admit_stream(self, request, is_surplus := listener.shares.is_exhausted(client)):
             self._reject_request(HTTPStatus.SERVICE_UNAVAILABLE, "the gateway is at its connection limit")
             return
         del listener.request_deadlines[self]
         listener.streams.add(self)
-        if audience.is_backup:
+        if is_surplus:
+            listener.surplus[self] = None
+        elif client is not None:
+            listener.shares.add_stream(client)
+            self._client = client
+        if audience.is_backup and self not in listener.reserved:
             listener.backups[audience.first_url].add(self)
         stream_socket = self.transport.get_extra_info("socket")
         stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
@@ -244,8 +300,24 @@ class Connection(asyncio.Protocol):
             self._subscriber.tls = self.transport
             self.transport = self.transport.tcp_transport
         alert_frames = listener.fanout.add_subscriber(self._subscriber, replay)
-        frames = listener.encode_heartbeat() + alert_frames + self._take_explanations()
-        self._subscriber.write_frames(_STREAM_HEAD + frames)
+        self._subscriber.write_frames(_STREAM_HEAD + listener.encode_heartbeat() + alert_frames)
+        self._submit_backlog(self._subscriber)
+
+    def _submit_backlog(self, subscriber: Subscriber) -> None:
+        self._listener.bulk_pacer.submit_write(subscriber.descriptor, self._write_backlog, self._start_time)
+
+    def _write_backlog(self) -> int:
+        """A stream whose socket is full continues when it resumes."""
+        if (subscriber := self._subscriber) is None or subscriber.batch is None:
+            return 0
+        frames = self._listener.fanout.take_backlog(subscriber, _BACKLOG_CHUNK_BYTES)
+        if subscriber.backlog:
+            self._submit_backlog(subscriber)
+        else:
+            frames += self._take_explanations()
+        if frames:
+            subscriber.write_frames(frames)
+        return len(frames)
 
     def _take_explanations(self) -> bytes:
         """Return all of them if any has changed since the last call. A full socket may have missed it."""

@@ -13,6 +13,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, gen
 from quakemesh.errors import VerificationError
 from quakemesh.gateway import api
 from quakemesh.gateway.alarm_tests import AlarmTestGate, add_ntfy_test_route
+from quakemesh.gateway.bulk_writes import BulkPacer
 from quakemesh.gateway.cap import add_cap_routes
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.feed import FeedState, KeysUpdate, SubmitOrder
@@ -35,7 +36,9 @@ from quakemesh.protocol.orders import (
 
 _REQUEST_BODY_BYTES_MAX = 4096
 _LONG_BODY_BYTES_MAX = 32 * 1024  # An explanation in 16 languages, or a chained gateway's receipts.
-_CHUNK_BYTES = 64 * 1024
+_CHUNK_BYTES = 32 * 1024
+_REFRESH_DELAY_S = 60.0
+"""A subscriber that can verify alerts meanwhile yields to the downloads that begin up to this much later."""
 _RECENT_ORDER_COUNT = 64
 _MSGPACK_TYPE = "application/vnd.msgpack"
 
@@ -45,9 +48,12 @@ def build_application(
     state: FeedState,
     count_streams: Callable[[], int],
     pacer: Pacer,
+    bulk_pacer: BulkPacer,
     submit_order: SubmitOrder,
 ) -> web.Application:
-    handlers = _Handlers(state, count_streams, pacer, submit_order, is_mesh_member=config.mesh is not None)
+    handlers = _Handlers(
+        state, count_streams, pacer, bulk_pacer, submit_order, is_mesh_member=config.mesh is not None
+    )
     application = web.Application(
         middlewares=[_close_after_response, _allow_long_body], client_max_size=_REQUEST_BODY_BYTES_MAX
     )
@@ -97,12 +103,14 @@ class _Handlers:
         state: FeedState,
         count_streams: Callable[[], int],
         pacer: Pacer,
+        bulk_pacer: BulkPacer,
         submit_order: SubmitOrder,
         is_mesh_member: bool,
     ) -> None:
         self._state = state
         self._count_streams = count_streams
         self._pacer = pacer
+        self._bulk_pacer = bulk_pacer
         self._submit_order = submit_order
         self._is_mesh_member = is_mesh_member
         self._recent_orders: deque[SignedOrder] = deque(maxlen=_RECENT_ORDER_COUNT)
@@ -143,11 +151,17 @@ class _Handlers:
         response.content_type = _MSGPACK_TYPE
         response.content_length = len(keys.signed_directory)
         response.force_close()
+        start_time = time.monotonic() + _REFRESH_DELAY_S * ("refresh" in request.query)
         # In chunks, so that a slow reader holds one chunk in memory and not the whole directory.
         with contextlib.suppress(ConnectionError):
             await response.prepare(request)
             for offset in range(0, len(keys.signed_directory), _CHUNK_BYTES):
-                await response.write(keys.signed_directory[offset : offset + _CHUNK_BYTES])
+                if request.transport is None or request.transport.is_closing():
+                    break
+                descriptor = request.transport.get_extra_info("socket").fileno()
+                size = min(_CHUNK_BYTES, len(keys.signed_directory) - offset)
+                await self._bulk_pacer.wait_for_turn(descriptor, size, start_time)
+                await response.write(keys.signed_directory[offset : offset + size])
         return response
 
     async def get_epochs(self, request: web.Request) -> web.Response:

@@ -347,7 +347,8 @@ class Subscription:
 
     async def _load_keys(self, url: str, heartbeat: api.Heartbeat) -> None:
         if heartbeat.roster_version > self._trust.roster_version:
-            body = await self._download(url, api.KEYS_PATH)
+            is_urgent = self._is_chained or self._trust.roster_version < 0 or self._unverified
+            body = await self._download(url, api.KEYS_PATH + ("" if is_urgent else "?refresh"))
             self._trust.load_directory(body, bytes.fromhex(heartbeat.network_key))
         if heartbeat.epoch_number > self._trust.epoch_number:
             await self._load_epochs(url, heartbeat.epoch_number)

@@ -114,7 +114,12 @@ class Worker:
         """Serve until cancelled."""
         listener, fanout = self._listener, self._fanout
         application = build_application(
-            self._config, self._state, self._count_all_streams, self._pacer, self._submit_order
+            self._config,
+            self._state,
+            self._count_all_streams,
+            self._pacer,
+            listener.bulk_pacer,
+            self._submit_order,
         )
         async with open_server(application) as create_http_protocol:
             try:
