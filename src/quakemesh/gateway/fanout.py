@@ -131,12 +131,12 @@ class Fanout:
         recent: list[AlertFrames] = []
         older: list[AlertFrames] = []
         for frames in (item for item in newest if item not in sent):
-            if (issued_time := frames.alert.issued_time) <= since_time:
+            issued_time, is_known = frames.alert.issued_time, frames.key in replay.known_keys
+            if issued_time <= since_time or (is_known and issued_time <= recent_time):
                 continue
-            age_s_max = REPLAY_DURATION_S if frames.alert.event_id in live_ids else PICK_AGE_S_MAX
-            if issued_time > wall_time - age_s_max:
+            if frames.alert.event_id in live_ids or issued_time > wall_time - PICK_AGE_S_MAX:
                 current.append(frames)
-            elif frames.key not in replay.known_keys:
+            elif not is_known:
                 (recent if issued_time > recent_time else older).append(frames)
         subscriber.backlog = (*recent, *older)
         return b"".join(item.get_frame(batch.audience.stream_format, now) for item in current)
