@@ -156,6 +156,7 @@ def test_retired_network_key_cancels_only_earlier_events_and_starts_no_drill():
         build_roster(key, build_members(), version, key_chain=key_chain, timeline=timeline), NETWORK_KEY
     )
     verify_as_subscriber(roster, sign_cancellation(build_alert(PAST_ID)))
+    assert has_authority(roster, sign_cancellation(build_alert(PAST_ID)))
     verify_as_subscriber(roster, orders.sign_drill(key, key_chain, LATER_ID, build_solution(), NOW + 200))
     drill = orders.sign_drill(NETWORK_SIGNING_KEY, KEY_CHAIN, PAST_ID, build_solution(), NOW + 200)
     for certificate in (drill, sign_cancellation(build_alert(LATER_ID))):

@@ -18,17 +18,19 @@ from quakemesh.gateway.api import EPOCHS_PATH
 from quakemesh.http.client import send_request
 from quakemesh.protocol import orders
 from quakemesh.protocol.alerts import Alert, Certificate, EpochChange
-from quakemesh.protocol.certificates import verify_certificate
+from quakemesh.protocol.certificates import has_authority, verify_certificate
 from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX, ORDERS_PATH, OrderReceipt, OrderRequest
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.roster_transfer import ROSTER_BYTES_MAX, ROSTER_EPOCHS_PATH
+from quakemesh.protocol.shadow_mode import is_shadow_alert
 from quakemesh.seismology.types import Solution
 
 _RESEND_INTERVAL_S = 0.25
 # Another gateway may serve the other side of a partition.
 _OTHER_GATEWAYS_TIMEOUT_S = 2.0
+_RECEIPT_BYTES_MAX = 64 * 1024
 _REQUEST_ERRORS = (OSError, VerificationError, msgspec.DecodeError)
 
 
@@ -66,6 +68,7 @@ class OrderSubmission:
         self._catalog_url = catalog_url
         self._outcomes: dict[str, OrderReceipt | str] = dict.fromkeys(gateway_urls, "no response")
         self._certificate: Certificate | None = None
+        self._cancelled_version = 0
         self._deadline = math.inf
 
     async def execute(self, timeout_s: float) -> OrderResult:
@@ -88,16 +91,20 @@ class OrderSubmission:
 
     async def _send_until_confirmed(self, url: str) -> OrderResult:
         while True:
-            had_certificate = self._certificate is not None
+            submitted = self._certificate
             try:
                 receipt = await run_in_daemon_thread(partial(self._fetch_receipt, url, EPOCHS_PATH))
                 self._outcomes[url] = receipt
-                if (current := receipt.certificate) and self._is_carried_out(current.alert):
-                    return OrderResult(current.alert, receipt.can_warn)
-                self._certificate = self._certificate or self._sign_certificate(receipt)
+                if (current := receipt.certificate) and self._is_carried_out(current):
+                    if submitted is not None and submitted is self._certificate:
+                        return OrderResult(current.alert, receipt.can_warn)
+                    # Only this gateway's history may hold the earlier order, so it is submitted again.
+                    self._certificate = self._certificate or current
+                else:
+                    self._sign_certificate(receipt)
             except _REQUEST_ERRORS as error:
                 self._outcomes[url] = str(error)
-            if had_certificate or self._certificate is None:
+            if submitted is self._certificate:
                 await asyncio.sleep(_RESEND_INTERVAL_S)
 
     async def _sign_from_catalog(self) -> None:
@@ -107,15 +114,14 @@ class OrderSubmission:
             if self._certificate is None and self._list_receipts():
                 with contextlib.suppress(*_REQUEST_ERRORS):
                     fetch_receipt = partial(self._fetch_receipt, self._catalog_url, ROSTER_EPOCHS_PATH)
-                    receipt = await run_in_daemon_thread(fetch_receipt)
-                    self._certificate = self._certificate or self._sign_certificate(receipt)
+                    self._sign_certificate(await run_in_daemon_thread(fetch_receipt))
 
     def _fetch_receipt(self, url: str, epochs_path: str) -> OrderReceipt:
         """Send the request. The certificate in the result is verified, so that no forged link gets signed."""
         url, event_id = url.rstrip("/"), self._order.event_id
         issued_time_ms = round(min(time.time(), self._deadline - ORDER_AGE_S_MAX) * 1000)
         request = orders.sign_order(self._key, OrderRequest(event_id, issued_time_ms, self._certificate))
-        response = send_request(url + ORDERS_PATH, msgspec.msgpack.encode(request))
+        response = send_request(url + ORDERS_PATH, msgspec.msgpack.encode(request), _RECEIPT_BYTES_MAX)
         receipt = msgspec.json.decode(response, type=OrderReceipt)
         if not abs(offset_s := receipt.time - time.time()) <= ORDER_AGE_S_MAX:
             raise VerificationError(f"its time differs from this machine's by {offset_s:+.0f} s")
@@ -138,18 +144,33 @@ class OrderSubmission:
             chain.restore_changes(decode_untrusted(response, list[EpochChange], "list of epoch changes"))
         return chain
 
-    def _sign_certificate(self, receipt: OrderReceipt) -> Certificate | None:
+    def _sign_certificate(self, receipt: OrderReceipt) -> None:
         """The time is the gateway's, so a wrong clock on this machine does not shorten a drill."""
         key, key_chain, (event_id, solution, site_ids) = self._key, self._roster.key_chain, self._order
-        if solution is not None:
+        if solution is None and receipt.certificate is not None:
+            self._sign_cancellation(receipt.certificate.alert, receipt.time)
+        elif solution is not None and self._certificate is None:
             solution = replace(solution, origin_time=receipt.time)
-            return orders.sign_drill(key, key_chain, event_id, solution, receipt.time, site_ids)
-        if receipt.certificate is None:
-            return None
-        return orders.sign_cancellation(key, key_chain, receipt.certificate.alert, receipt.time)
+            self._certificate = orders.sign_drill(key, key_chain, event_id, solution, receipt.time, site_ids)
 
-    def _is_carried_out(self, alert: Alert) -> bool:
-        return alert.status == "cancelled" if self._order.solution is None else alert.drill
+    def _sign_cancellation(self, alert: Alert, now: float) -> None:
+        """A cancellation repeats the area of `alert`, so it is signed again for a higher version."""
+        if alert.version <= self._cancelled_version:
+            return
+        self._cancelled_version = alert.version
+        if is_shadow_alert(self._roster, alert, now):
+            # A stored alert of protocol 1 has no signed mode, but its cancellation has.
+            roster_version = alert.shadow_roster_version or self._roster.version
+            alert = replace(alert, is_shadow=True, shadow_roster_version=roster_version)
+        version_min = 0 if self._certificate is None else self._certificate.alert.version
+        self._certificate = orders.sign_cancellation(
+            self._key, self._roster.key_chain, alert, now, version_min
+        )
+
+    def _is_carried_out(self, certificate: Certificate) -> bool:
+        if self._order.solution is not None:
+            return certificate.alert.drill
+        return certificate.alert.status == "cancelled" and has_authority(self._roster, certificate)
 
     def _list_receipts(self) -> list[OrderReceipt]:
         return [outcome for outcome in self._outcomes.values() if isinstance(outcome, OrderReceipt)]

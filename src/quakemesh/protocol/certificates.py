@@ -132,9 +132,12 @@ def has_authority(roster: Roster, certificate: Certificate) -> bool:
 
     A regular committee has checked the quorum under the roster of its time. Any members can form an
     emergency epoch, so a receiver checks that quorum itself, and must also find the regular majority missing.
+    A rotation does not undo the operator's cancellation of an earlier event, which may not have spread yet.
     """
-    quorum = certificate.alert.quorum
-    if _are_signers_revoked(roster, certificate):
+    alert, quorum = certificate.alert, certificate.alert.quorum
+    is_cancellation = certificate.is_order and alert.status == "cancelled"
+    keys = KeysAtTime(roster, _get_latest_event_time(alert)) if is_cancellation else roster
+    if _are_signers_revoked(keys, certificate):
         return False
     return not certificate.epoch.emergency or (
         sum(roster.is_revoked(pick.node_index) for pick in quorum) <= 1

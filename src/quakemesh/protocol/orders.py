@@ -90,16 +90,21 @@ def sign_drill(
     return sign_next_version(key, key_chain, alert, now)
 
 
-def sign_cancellation(key: SigningKey, key_chain: KeyChain, alert: Alert, now: float) -> Certificate:
+def sign_cancellation(
+    key: SigningKey, key_chain: KeyChain, alert: Alert, now: float, version_min: int = 0
+) -> Certificate:
     cancellation = replace(alert, status="cancelled", merged_into=None, alarm_area=alert.get_alarm_area())
-    return sign_next_version(key, key_chain, cancellation, now)
+    return sign_next_version(key, key_chain, cancellation, now, version_min)
 
 
-def sign_next_version(key: SigningKey, key_chain: KeyChain, draft: Alert, now: float) -> Certificate:
+def sign_next_version(
+    key: SigningKey, key_chain: KeyChain, draft: Alert, now: float, version_min: int = 0
+) -> Certificate:
+    """The version exceeds that of `draft`, and `version_min`."""
     epoch, issued_time_ms = Epoch(len(key_chain.rotations), ()), round(now * 1000)
     # Two commands must not give one version number to two contents.
     issuer_id = compute_issuer_id(epoch, Ballot(issued_time_ms, 0, 0))
-    version = compute_next_version(draft.version, draft.status, issuer_id)
+    version = compute_next_version(max(draft.version, version_min), draft.status, issuer_id)
     alert = replace(draft, version=version, issued_time_ms=issued_time_ms)
     alert = add_earlier_issues(alert, draft if draft.version else None)
     # The round trip turns an int in a float field into the float that a receiver will encode and verify.
