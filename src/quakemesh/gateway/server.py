@@ -75,6 +75,8 @@ async def serve_source(
 
     def restore_update(update: Update) -> None:
         """Subscribers need the keys to verify the history."""
+        if isinstance(update, WarningState | ShadowWarning):
+            source.restore_warning(update.state if isinstance(update, ShadowWarning) else update)
         if is_source_ready:
             distribute_update(update)
         else:

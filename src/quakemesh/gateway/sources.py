@@ -25,6 +25,7 @@ from quakemesh.member.endpoint import MeshConfig, MeshEndpoint, open_endpoint
 from quakemesh.member.environment import Environment
 from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_roster
 from quakemesh.mesh.effects import Effects
+from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.explanations import list_renewed_explanations
 from quakemesh.protocol.health import ACTIVITY_ENTRY_COUNT_MAX
 from quakemesh.protocol.orders import SignedOrder
@@ -57,6 +58,9 @@ class Source(ABC):
     def submit_order(self, order: SignedOrder) -> None:
         _logger.error("dropped an order for event %s: not connected to the mesh", order.order.event_id)
 
+    def restore_warning(self, state: WarningState) -> None:  # noqa: B027
+        """`state` is from the gateway's history."""
+
 
 class MeshSource(Source):
     def __init__(self, config: MeshConfig, catalog_url: str | None, environment: Environment) -> None:
@@ -72,6 +76,7 @@ class MeshSource(Source):
         self.receipt_times_ms: FIFOCache[str, int] = FIFOCache(ACTIVITY_ENTRY_COUNT_MAX)
         """By warning ID, the network's time when its first live version arrived."""
         self._warnings: list[WarningState] = []
+        self._stored_cancellations: list[Certificate] = []
         self._is_chain_published = False
         self._has_effects = asyncio.Event()
 
@@ -101,6 +106,13 @@ class MeshSource(Source):
         else:
             _logger.info("submitted an order for event %s", order.order.event_id)
 
+    def restore_warning(self, state: WarningState) -> None:
+        """Offer its cancellations to the mesh, which may have been down when the operator sent them."""
+        self._stored_cancellations += (
+            item.certificate for item in state.versions if item.alert.status == "cancelled"
+        )
+        self._has_effects.set()
+
     def _handle_effects(self, effects: Effects) -> None:
         # Effects can arrive before `open_endpoint` returns, so a task publishes them.
         self._warnings.extend(effects.warnings)
@@ -110,6 +122,11 @@ class MeshSource(Source):
     async def _publish_updates(self, endpoint: MeshEndpoint, publish: PublishUpdate) -> None:
         roster_version = None
         while True:
+            if certificates := self._stored_cancellations[::-1]:
+                self._stored_cancellations.clear()
+                endpoint.execute_effects(
+                    endpoint.node.restore_certificates(certificates, endpoint.read_clock())
+                )
             self._has_effects.clear()
             roster, chain = endpoint.node.roster, endpoint.node.chain
             if roster.version != roster_version:
