@@ -16,6 +16,7 @@ from cachetools import FIFOCache
 
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.node.pick_copy_files import CopyBatch, PickCopyFiles
+from quakemesh.protocol.copy_cells import find_copy_cell
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.waiting import wait_for_event
@@ -67,8 +68,9 @@ class PickCopies:
             return
         if (now := time.monotonic()) - self._quota_time > QUOTA_INTERVAL_S:
             self._node_counts, self._quota_time = Counter(), now
-        is_in_cell = roster.topology.get_cell(pick.node_index) == roster.topology.get_cell(own_index)
-        if is_in_cell and self._node_counts[pick.node_index] < NODE_COUNT_MAX:
+        cell, own_cell = map(roster.topology.get_cell, (pick.node_index, own_index))
+        is_holder = cell == own_cell or (cell is not None and find_copy_cell(roster, cell) == own_cell)
+        if is_holder and self._node_counts[pick.node_index] < NODE_COUNT_MAX:
             self._node_counts[pick.node_index] += 1
             self._recent[pick] = None
             self._unsaved.append(pick)

@@ -13,6 +13,7 @@ from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.level_filter import LevelFilter
 from quakemesh.mesh.roles.routing import Routes
+from quakemesh.protocol.copy_cells import find_copy_cell
 from quakemesh.protocol.messages import PickReport
 from quakemesh.protocol.observations import round_level
 from quakemesh.protocol.picks import Pick, sign_pick
@@ -76,6 +77,7 @@ class Reporter:
             self._send_report(report, needs_ack=True)
         else:
             self.report_amplitude(update)
+        self._publish_copy(report)
 
     def report_amplitude(self, update: AmplitudeUpdate) -> None:
         if (open_pick := self._open_picks.get(update.arrival_time)) is None:
@@ -118,6 +120,15 @@ class Reporter:
         for key, open_pick in list(self._open_picks.items()):
             if open_pick.created_time < cutoff_time:
                 del self._open_picks[key]
+
+    def _publish_copy(self, report: PickReport) -> None:
+        """The aggregators of another cell only store it."""
+        member, pick = self._member, report.pick
+        if member.cell is None or member.is_revoked or not self._clock.is_fresh(pick.arrival_time):
+            return
+        if (cell := find_copy_cell(member.roster, member.cell)) is not None:
+            lifetime_s = self._clock.get_remaining_life_s(pick.arrival_time)
+            self._routes.get_cell_route(cell).publish(pick.sequence, report, lifetime_s)
 
     def _publish_due_update(self, report: PickReport) -> None:
         """The acknowledgement detects aggregators that the S wave has destroyed."""
