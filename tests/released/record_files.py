@@ -4,7 +4,7 @@ It runs a pilot of real processes with the release's own code and test harness. 
 
     PYTHONPATH=. ./run python PATH/TO/record_files.py OUTPUT.tar.xz
 
-This version is for 0.2.0 and 07bd3b8. The commit that added an earlier archive has the version that made it.
+This version is for 0.3.0. The commit that added an earlier archive has the version that made it.
 The keys in the archive belong to that pilot alone.
 """
 
@@ -21,7 +21,9 @@ from pathlib import Path
 import aiohttp
 from nacl.signing import SigningKey
 
+from quakemesh.administration.join.applications import Submission
 from quakemesh.member.address_store import read_peer_addresses
+from quakemesh.node.pick_copy_files import PickCopyFiles
 from quakemesh.node.pick_log import PickLog
 from quakemesh.upgrade.repository import sign_release
 from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT, Organizer
@@ -121,11 +123,23 @@ async def record_files(root):
         token = run_catalog_command(organizer, "add-operator", "operator")
         events = json.loads(await send_request(organizer, EVENTS_PATH))["events"]
         paths = [EVENTS_PATH, "/v1/picks", *(f"/v1/events/{event['event_id']}" for event in events)]
+        paths += [f"/v1/events/{event['event_id']}/delivery" for event in events]
+        map_paths = [
+            f"/v1/events/{item['event_id']}/shaking?detailed=true" for item in events if not item["drill"]
+        ]
+        maps = {path: json.loads(await send_request(organizer, path, token)) for path in map_paths}
         responses = {path: json.loads(await send_request(organizer, path, token)) for path in paths}
         waveforms = await send_request(organizer, WAVEFORMS_PATH, token)
     finally:
         await pilot.stop()
     code = organizer.invite_member(NODE_IDS[7])
+    with organizer.network.open_registry("registrar") as registry:
+        application_id = registry.applications.add_submission(
+            Submission("Host", "host@example.org", 37.8, -122.2)
+        )
+    copy_directories = [root / name / "data" for name in NODE_IDS[:7] if name != member_id]
+    copy_directory = next(path for path in copy_directories if (path / "pick-copies").exists())
+    (copies := PickCopyFiles(copy_directory.rename(root / "aggregator"))).mark_all_pending()
     run_catalog_command(organizer, "backup", root / "catalog.backup")
     organizer.run_command("backup", root / "network.backup", standard_input=PASSPHRASE_INPUT)
     organizer.run_command("list", "--output", root / "listed.csv")
@@ -135,6 +149,11 @@ async def record_files(root):
     expected = {
         "operator_token": token,
         "responses": responses,
+        "measured_cells": {
+            path: [cell for cell in item["areas"] if cell["site_count"]] for path, item in maps.items()
+        },
+        "application_id": application_id,
+        "copied_sequences": [pick.sequence for pick in copies.read_batch(2**20).picks],
         "shadow_ids": [shadow_id],
         "waveforms_sha256": hashlib.sha256(waveforms).hexdigest(),
         "unused_code": code,
@@ -153,7 +172,16 @@ def omit_logs(member):
 
 
 def main():
-    names = ("network", "node", "gateway", "catalog.backup", "network.backup", "listed.csv", "expected.json")
+    names = (
+        "network",
+        "node",
+        "aggregator",
+        "gateway",
+        "catalog.backup",
+        "network.backup",
+        "listed.csv",
+        "expected.json",
+    )
     with tempfile.TemporaryDirectory() as directory:
         asyncio.run(record_files(Path(directory)))
         with tarfile.open(sys.argv[1], "w:xz") as archive:

@@ -26,6 +26,7 @@ from quakemesh.http.client import send_request
 from quakemesh.member.address_store import read_peer_addresses
 from quakemesh.member.uploader import Uploader
 from quakemesh.node.config import NodeConfig
+from quakemesh.node.pick_copy_files import PickCopyFiles
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.recording_files import RecordingFiles
 from quakemesh.node.siren_history import FILE_NAME, RECEIVER_NAME, decode_history
@@ -43,7 +44,7 @@ EVENTS_PATH = "/v1/events?include_drills=true&include_merged=true"
 WAVEFORMS_PATH = "/fdsnws/dataselect/1/query?start=2020-01-01&end=2100-01-01"
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "07bd3b8"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "07bd3b8", "0.3.0"])
 def expected(tmp_path, request):
     """Unpack the files in `tmp_path`, and return what the release read from them."""
     with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
@@ -85,6 +86,11 @@ async def assert_catalog_is_whole(config, expected, output_directory, rollout_st
     async with serve_catalog(config) as fetch_json:
         for path, response in expected["responses"].items():
             assert_contains(await fetch_json(path, expected["operator_token"]), response)
+        for path, cells in expected.get("measured_cells", {}).items():
+            areas = (await fetch_json(path, expected["operator_token"]))["areas"]
+            names = ("latitude", "longitude", "site_count", "measured_peak")
+            expected_cells = [{name: cell[name] for name in names} for cell in cells]
+            assert_contains([cell for cell in areas if cell["site_count"]], expected_cells)
         assert await fetch_json("/v1/push-subscriptions", GATEWAY_TOKEN) == [["a" * 32, "{}"]]
         events = (await fetch_json(EVENTS_PATH, expected["operator_token"]))["events"]
         assert [event["event_id"] for event in events if event["shadow_mode"]] == expected.get(
@@ -134,6 +140,9 @@ async def test_registry_and_its_backup_keep_members_history_and_codes(
         )
     )
     network, port = Network(tmp_path / directory_name), find_free_port()
+    if "application_id" in expected:
+        with network.open_registry("registrar") as registry:
+            assert registry.applications.find_by_id(expected["application_id"]).submission.name == "Host"
     network.settings = replace(network.settings, registrar=replace(network.settings.registrar, port=port))
     async with run_server(run_registrar(network), url := f"http://127.0.0.1:{port}"):
         await wait_until(lambda: network.read_roster().catalog_key)
@@ -179,7 +188,7 @@ async def test_pick_log_refills_an_empty_catalog(expected, tmp_path):
             assert version in [item["version"] for item in event["versions"]]
 
 
-@pytest.mark.parametrize("expected", ["0.2.0", "07bd3b8"], indirect=True)
+@pytest.mark.parametrize("expected", ["0.2.0", "07bd3b8", "0.3.0"], indirect=True)
 def test_node_reads_its_recordings(expected, tmp_path):
     files = RecordingFiles(tmp_path / "node/data")
     files.mark_all_pending()
@@ -190,3 +199,9 @@ def test_node_reads_its_recordings(expected, tmp_path):
     events = expected["responses"][EVENTS_PATH]["events"]
     assert durations_s.keys() == {event["event_id"] for event in events if not event["drill"]}
     assert min(durations_s.values()) >= 75
+
+
+@pytest.mark.parametrize("expected", ["0.3.0"], indirect=True)
+def test_aggregator_reads_its_copies_of_picks(expected, tmp_path):
+    picks = PickCopyFiles(tmp_path / "aggregator").read_batch(2**20).picks
+    assert [pick.sequence for pick in picks] == expected["copied_sequences"] != []
