@@ -13,7 +13,7 @@ from collections.abc import Callable
 import numpy as np
 
 from quakemesh.catalog.shaking.grid import build_grid
-from quakemesh.catalog.shaking.sites import merge_reports, reduce_to_sites
+from quakemesh.catalog.shaking.sites import NodeUploads, merge_reports, reduce_to_sites
 from quakemesh.node.district_peaks import DistrictPeaks
 from quakemesh.node.peak_uploader import REPORT_INTERVAL_S
 from quakemesh.node.save_schedule import HOLD_S
@@ -115,7 +115,8 @@ def measure_map(
 
     def add_map(solution: Solution, reports: dict[int, PeakReport], now: float) -> None:
         sites = reduce_to_sites(
-            merge_reports(cluster.roster, stations, solution, [*reports.items()], lambda _: {}, now), stations
+            merge_reports(cluster.roster, stations, solution, [*reports.items()], NodeUploads(), now),
+            stations,
         )
         maps[now - START_TIME] = solution, sites, build_grid(solution, sites, *positions)
 

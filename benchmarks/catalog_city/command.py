@@ -99,7 +99,8 @@ class _Run:
             ready = members[shaking.s_times[members] + _UPDATE_DELAY_S < now_s]
             rows = np.zeros(len(ready), PEAK_ROW)
             rows["node_index"], rows["peak"], rows["state"] = ready, shaking.peaks[ready], PeakState.ENDED
-            rows["end_s"] = shaking.s_times[ready] - origin_s + 1
+            rows["start_s"] = shaking.s_times[ready] - origin_s - 1
+            rows["end_s"] = shaking.s_times[ready] - origin_s + _UPDATE_DELAY_S
             report = PeakReport(shaking.event_id, self.start_time + origin_s, time.time(), rows.tobytes())
             await self.client.send_request(PEAK_REPORTS, sender, report)
 

@@ -8,6 +8,7 @@ import pytest
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node import peak_uploader
 from quakemesh.node.district_peaks import COLLECTION_S, DistrictPeaks
+from quakemesh.node.log_frames import encode_frame
 from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.peak_reports import PeakState
 from quakemesh.seismology.types import Observation
@@ -35,7 +36,7 @@ def collect_rows(peaks, now_s, *records):
     return {
         report.event_id: {
             index: (pytest.approx(peak, rel=0.04), PeakState(state))
-            for index, peak, _, state in report.unpack_rows().tolist()
+            for index, peak, _, _, state in report.unpack_rows().tolist()
         }
         for report in reports
     }
@@ -110,7 +111,7 @@ async def test_report_waits_for_the_hold_and_is_repeated_until_the_catalog_has_t
 
     calls, responses, holds_s = [], [None, False, True], iter([4.0])
     monkeypatch.setattr(peak_uploader, "asyncio", SimpleNamespace(Event=asyncio.Event, sleep=record_sleep))
-    uploader, get_time = peak_uploader.PeakUploader(), lambda: ORIGIN_TIME + 6
+    uploader, get_time = peak_uploader.PeakUploader(lambda _report: None), lambda: ORIGIN_TIME + 6
     uploader.handle_delivery(Delivery(SimpleNamespace(alert=build_quake()), "a"))
     async with run_tasks(
         uploader.run_collection(list_records, get_time, lambda: next(holds_s, 0.0)),
@@ -118,3 +119,32 @@ async def test_report_waits_for_the_hold_and_is_repeated_until_the_catalog_has_t
     ):
         await wait_until(lambda: not responses)
     assert calls[0] >= 4.0 and calls[1] == "read"
+
+
+def list_intervals(report):
+    rows = report.unpack_rows()
+    times_s = (report.start_time - ORIGIN_TIME + rows[name] for name in ("start_s", "end_s"))
+    return list(zip(*(column.round().tolist() for column in times_s), strict=True))
+
+
+def test_pick_after_a_gap_starts_a_row_of_its_own_until_an_update_covers_the_gap(peaks):
+    peaks.add_records([pack_update(0, 2, 3, 0.5) + pack_update(0, 12, 1, 0.03)], ORIGIN_TIME + 13)
+    assert list_intervals(*peaks.list_due_reports()) == [(2, 5), (12, 13)]
+    peaks.add_records([pack_update(0, 2, 12, 2.0)], ORIGIN_TIME + 15)
+    assert list_intervals(*peaks.list_due_reports()) == [(2, 14)]
+
+
+def test_update_of_a_stalled_sensor_does_not_end_its_record(peaks):
+    collect_rows(peaks, 6, pack_update(0, 2, 3, 0.5))
+    rows = collect_rows(peaks, 11, pack_update(0, 2, 6, 0.5, recent_peak=1e-5))
+    assert rows == {"a": {0: (0.5, PeakState.OVERDUE)}}
+
+
+def test_only_changed_rows_are_logged_in_entries_that_fit_the_smallest_batch(peaks):
+    records = [pack_update(node, 2, 3, 0.5) for node in range(400)]
+    entries = peaks.add_records([b"".join(records)], ORIGIN_TIME + 5)
+    assert b"".join(entry.rows for entry in entries) == peaks.list_due_reports()[0].rows
+    assert max(len(encode_frame(entry)) for entry in entries) < 2048
+    records[7] = pack_update(7, 2, 4, 2.0)
+    (entry,) = peaks.add_records([b"".join(records)], ORIGIN_TIME + 6)
+    assert entry.unpack_rows()["node_index"].tolist() == [7]

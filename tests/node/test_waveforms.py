@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node import recording_files, waveform_service
@@ -22,6 +22,8 @@ from quakemesh.node.waveform_service import WaveformService
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.waveforms import RECORDINGS, Recording, Segment
 from quakemesh.seismology.types import SampleBlock
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.state import AlertVersion, WarningState
 from support.gateway.network import Network
 from support.protocol.signing import build_alert, build_member, derive_key, sign_certificate
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
@@ -30,13 +32,19 @@ SOLUTION = build_alert("a").solution
 STATION = build_member(0, SOLUTION.latitude, SOLUTION.longitude).station
 
 
+def add_noise(samples):
+    """Constant samples would be those of a stalled sensor."""
+    return samples + np.random.default_rng(0).normal(0, 1e-4, samples.shape)
+
+
 def fill_buffer(start_times, sample_rate_hz=100, correction_s=0):
     """The east axis has an offset of 0.3 m/s², and a peak of 2 m/s² at second 80."""
     buffer = WaveformBuffer()
     for start_time in start_times:
         east = [0.3 - 2 * (start_time == 80), *[0.3] * (sample_rate_hz - 1)]
+        vertical = add_noise(np.full(len(east), 9.8))
         buffer.add_block(
-            SampleBlock(start_time, sample_rate_hz, east, [0] * len(east), [9.8] * len(east)), correction_s
+            SampleBlock(start_time, sample_rate_hz, east, [0] * len(east), vertical), correction_s
         )
     return buffer
 
@@ -180,7 +188,7 @@ def test_strong_recording_with_a_gap_outlasts_a_weak_one(tmp_path, monkeypatch):
 
 
 @contextlib.asynccontextmanager
-async def capture_quakes(directory, buffer, now, quakes, hold_s=0):
+async def capture_quakes(directory, buffer, now, quakes, hold_s=0, has_ntp=False):
     """`quakes` has the origin time and magnitude of each event ID."""
     service = WaveformService(directory)
     service.buffer = buffer
@@ -189,7 +197,7 @@ async def capture_quakes(directory, buffer, now, quakes, hold_s=0):
             build_alert(event_id), solution=replace(SOLUTION, origin_time=origin_time, magnitude=magnitude)
         )
         service.handle_delivery(Delivery(sign_certificate(alert), event_id), STATION)
-    task = asyncio.create_task(service.run_capture(lambda: now, lambda: hold_s))
+    task = asyncio.create_task(service.run_capture(lambda: now, lambda: hold_s, lambda: has_ntp))
     yield service
     await cancel_task(task)
 
@@ -237,7 +245,11 @@ async def test_recording_is_appended_on_request_and_continued_after_two_power_cu
             journal.write(torn_tail)
     monkeypatch.setattr(waveform_service, "SAVE_INTERVAL_S", 0.01)
     async with capture_quakes(
-        directory, fill_buffer(range(20, 110)), 110, quakes if is_alerted_again else {}
+        directory,
+        fill_buffer(range(20, 110)),
+        110,
+        quakes if is_alerted_again else {},
+        has_ntp=not is_alerted_again,
     ):
         recording = await wait_for_recording(directory, "a", 90)
     assert sum(segment.duration_s for segment in recording.segments) == 89
@@ -268,7 +280,7 @@ async def test_weak_quake_does_not_get_the_peak_of_a_close_strong_one(
     tmp_path, delay_s, magnitudes, expected_peaks
 ):
     quakes = {"a": (20, magnitudes[0]), "b": (20 + delay_s, magnitudes[1])}
-    buffer, samples = WaveformBuffer(), np.zeros((3, 15_000))
+    buffer, samples = WaveformBuffer(), add_noise(np.zeros((3, 15_000)))
     for origin_time, magnitude in quakes.values():
         samples[0, 100 * (origin_time + 4)] = 3 if magnitude == 6 else 0.1
     buffer.add_block(SampleBlock(0, 100, *samples))
@@ -381,3 +393,72 @@ async def test_recording_stays_pending_until_the_cursor_has_advanced(tmp_path, m
     await wait_until(files.list_delivered_ids)
     await cancel_task(task)
     assert uploader.send_request.call_count == 2
+
+
+def build_dated_delivery(origin_time, age_s):
+    """Return an alert that is `age_s` old on the monotonic clock."""
+    evidence = tuple(replace(pick, arrival_time_ms=1000 * origin_time) for pick in build_alert("a").evidence)
+    alert = replace(build_alert("a"), solution=replace(SOLUTION, origin_time=origin_time), evidence=evidence)
+    return Delivery(sign_certificate(alert), "a", get_uptime_s() - age_s + alert.expiry_time - origin_time)
+
+
+def add_dated_blocks(service, start_times, now):
+    """The network's time is `now`."""
+    offset_s = now - get_uptime_s()
+    for start_time in start_times:
+        samples = add_noise(np.zeros((3, 100)))
+        service.buffer.add_block(SampleBlock(start_time, 100, *samples), 0.0, offset_s, offset_s)
+
+
+async def finish_recordings(service, directory, now):
+    task = asyncio.create_task(service.run_capture(lambda: now))
+    await wait_until(lambda: all(item.is_finished for item in service._quakes.values()) and service._quakes)
+    await cancel_task(task)
+    files = RecordingFiles(directory)
+    return list(map(files.read_recording, files.list_pending_ids()))
+
+
+@pytest.mark.parametrize(("clock_lag_s", "expected_end_time"), [(None, 19), (35, 19), (0, 90)])
+async def test_samples_after_a_reboot_continue_a_recording_only_if_the_alerts_age_confirms_the_clock(
+    tmp_path, clock_lag_s, expected_end_time
+):
+    async with capture_quakes(tmp_path, fill_buffer(range(19)), 19, {"a": (15, 5.0)}):
+        await wait_until(lambda: measure_journal_s(tmp_path))
+    service = WaveformService(tmp_path)
+    if clock_lag_s is not None:
+        service.handle_delivery(build_dated_delivery(15, age_s=10), STATION)
+    add_dated_blocks(service, range(10, 110), now=25 - (clock_lag_s or 0))
+    (recording,) = await finish_recordings(service, tmp_path, 110)
+    assert recording.segments[-1].end_time == expected_end_time
+    assert (recording.peak_acceleration is None) == (expected_end_time == 19)
+
+
+@pytest.mark.parametrize("is_clock_rewound", [False, True])
+async def test_quake_whose_alert_arrives_expired_is_recorded_unless_the_clock_precedes_its_expiry(
+    tmp_path, is_clock_rewound
+):
+    service, delivery = WaveformService(tmp_path), build_dated_delivery(15, age_s=45)
+    add_dated_blocks(service, range(110), now=60)
+    if is_clock_rewound:
+        service.handle_undelivered_warning(
+            WarningState("a", (AlertVersion(delivery.certificate),)), STATION, 20
+        )
+    state = WarningState("a", (AlertVersion(delivery.certificate, delivery.deadline),))
+    service.handle_undelivered_warning(state, STATION, 60)
+    recordings = await finish_recordings(service, tmp_path, 110)
+    assert [item.peak_acceleration > 0 for item in recordings] == ([] if is_clock_rewound else [True])
+
+
+@pytest.mark.parametrize("value", [0.0, np.nan])
+def test_samples_of_a_stalled_sensor_end_the_interval_of_the_peak(value):
+    buffer = WaveformBuffer()
+    buffer.add_block(SampleBlock(0, 100, *add_noise(np.zeros((3, 1700)))))
+    buffer.add_block(SampleBlock(17, 100, *np.full((3, 8000), value)))
+    recording = buffer.build_recording("e1", 0, 90, (15, 90))
+    assert recording.peak_acceleration is None
+    assert recording.interval_peak.end_time == pytest.approx(17, abs=0.02)
+
+
+def test_incomplete_recording_has_the_peak_and_interval_of_its_strongest_part():
+    recording = fill_buffer([*range(40), *range(70, 85)]).build_recording("e1", 0, 90, (15, 90))
+    assert astuple(recording.interval_peak) == pytest.approx((2, 70, 85), abs=0.02)

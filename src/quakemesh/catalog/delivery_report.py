@@ -172,7 +172,7 @@ def _select_siren_samples(
     for status in select_node_statuses(connection):
         if (index := status.node_index) >= len(intensities) or (health := status.health) is None:
             continue
-        receipt, start_time_ms = receipts.get(index), status.warnings_start_time_ms
+        receipt, start_time_ms = receipts.get(index), status.first_boot_time_ms
         was_member = start_time_ms is not None and start_time_ms / 1000 <= event.solution.origin_time
         if receipt is not None and (was_member or receipt.outcome != "missed"):
             outcome, time = str(receipt.outcome), receipt.time_ms / 1000

@@ -24,7 +24,7 @@ _KEPT_TABLES = (schema.unverified_records, schema.recordings, schema.archived_pi
 _CLEARED_TABLES = (
     *(schema.picks, schema.conflicting_picks, schema.nodes, schema.revocations),
     *(schema.sensing_gaps, schema.received_warnings, schema.station_findings, schema.rollout_nodes),
-    *(schema.siren_receipts, schema.peak_reports),
+    *(schema.siren_receipts, schema.peak_reports, schema.sensor_faults),
 )
 
 

@@ -27,6 +27,7 @@ from quakemesh.catalog.node_store import (
     list_new_warnings,
     list_revised_times,
     record_outage_end,
+    record_sensor_faults,
     select_node_statuses,
     select_sensing_times,
     upsert_node_statuses,
@@ -36,11 +37,13 @@ from quakemesh.catalog.pick_store import insert_measurements, insert_picks
 from quakemesh.catalog.receipt_store import insert_siren_receipts
 from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster, select_revocation_time
+from quakemesh.catalog.shaking.peak_records import store_peak_reports
 from quakemesh.catalog.unverified_store import RECORD_KINDS, UnverifiedRecord
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import UnknownEpochError
 from quakemesh.protocol.delivery_receipts import SirenReceipt
+from quakemesh.protocol.peak_reports import PeakReport
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import Cursor, LivenessSnapshot, Receipt, Record, Upload
@@ -122,6 +125,7 @@ class _Transaction:
         self._sensing_gaps: list[SensingGap] = []
         self._warnings: list[ReceivedWarning] = []
         self._siren_receipts: list[tuple[int, SirenReceipt]] = []
+        self._peak_reports: list[tuple[int, PeakReport]] = []
         self._revised_times: list[float] = []
         self._unverified_records: list[UnverifiedRecord] = []
 
@@ -149,6 +153,10 @@ class _Transaction:
         insert_sensing_gaps(self._connection, self._sensing_gaps)
         insert_received_warnings(self._connection, self._warnings)
         insert_siren_receipts(self._connection, self._siren_receipts)
+        store_peak_reports(self._connection, self._peak_reports)
+        record_sensor_faults(
+            self._connection, [(item, statuses[item.node_index]) for item in previous_statuses]
+        )
         self._revised_times += select_sensing_times(
             self._connection, previous_statuses, self._sensing_gaps, self._now
         )
@@ -188,6 +196,8 @@ class _Transaction:
             self._siren_receipts += [
                 (node_index, item) for item in updated.siren_receipts if item not in status.siren_receipts
             ]
+            self._siren_receipts += [(node_index, item) for item in upload.siren_receipts]
+            self._peak_reports += [(node_index, item) for item in upload.peak_reports]
             self._measurements += [(node_index, item) for item in upload.measurements]
             status = updated
         elif self._charge_quota(node_index, upload):

@@ -9,7 +9,14 @@ import sqlalchemy as sa
 from msgspec.structs import astuple, replace
 
 from quakemesh.catalog.database import insert_rows
-from quakemesh.catalog.schema import catalog_outage, events, nodes, received_warnings, sensing_gaps
+from quakemesh.catalog.schema import (
+    catalog_outage,
+    events,
+    nodes,
+    received_warnings,
+    sensing_gaps,
+    sensor_faults,
+)
 from quakemesh.protocol.delivery_receipts import SirenReceipt
 from quakemesh.protocol.health import ACTIVITY_ENTRY_COUNT_MAX, ACTIVITY_INTERVAL_S, Activity, Health
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S, Cursor
@@ -20,11 +27,13 @@ _COLUMN_NAMES = (
     "health",
     "fault_time_ms",
     "warnings_start_time_ms",
+    "first_boot_time_ms",
     "upload_count",
     "entry_id",
 )
 _TIME_MS_MAX = 2**62
 _FAULT_REPORT_DELAY_MS_MAX = 60_000
+_FALSIFYING_FAULTS = frozenset(("scale", "delay", "noise"))
 _HEALTH_DECODER = msgspec.msgpack.Decoder(Health | None)
 
 
@@ -37,6 +46,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """The last contact at which the node was sensing, if it is faulty or its reports have stopped."""
     warnings_start_time_ms: int | None = None
     """The node has reported every warning that it received from then until `contact_time_ms`."""
+    first_boot_time_ms: int | None = None
+    """The start of the first process that has reported its activity."""
 
     @property
     def activity(self) -> Activity | None:
@@ -49,6 +60,10 @@ class NodeStatus(msgspec.Struct, frozen=True):
     @property
     def is_sensing(self) -> bool:
         return self.health is None or self.health.is_sensing
+
+    @property
+    def has_false_peaks(self) -> bool:
+        return self.health is not None and not _FALSIFYING_FAULTS.isdisjoint(self.health.sensor_faults)
 
     @property
     def due_time(self) -> float:
@@ -86,6 +101,8 @@ def apply_report(
         0 if health is None or health.uptime_s is None else max(0, time_ms - 1000 * health.uptime_s)
     )
     updated = replace(updated, warnings_start_time_ms=_find_warnings_start(status, updated, boot_time_ms))
+    if updated.first_boot_time_ms is None:
+        updated = replace(updated, first_boot_time_ms=updated.activity and boot_time_ms)
     outages = []
     if not status.is_sensing:
         start_time_ms = status.fault_time_ms
@@ -230,6 +247,44 @@ def insert_sensing_gaps(connection: sa.Connection, gaps: Sequence[SensingGap]) -
     insert_rows(connection, sensing_gaps, SensingGap._fields, gaps)
 
 
+def record_sensor_faults(
+    connection: sa.Connection, changes: Collection[tuple[NodeStatus, NodeStatus]]
+) -> None:
+    """`changes` are pairs of a node's status before and after a report."""
+    end_times_ms = {}
+    for previous, updated in changes:
+        if previous.has_false_peaks:
+            end_times_ms[previous.node_index, previous.fault_time_ms] = updated.contact_time_ms
+        if updated.has_false_peaks:
+            end_times_ms[updated.node_index, updated.fault_time_ms] = _TIME_MS_MAX
+    rows = [(*key, end_time_ms) for key, end_time_ms in end_times_ms.items()]
+    insert_rows(connection, sensor_faults, sensor_faults.c.keys(), rows, replace=True)
+
+
+def select_faulty_nodes(connection: sa.Connection, time: float) -> list[int]:
+    """Return the indexes of the nodes whose sensors had a wrong scale, time or noise at `time`."""
+    columns, time_ms = sensor_faults.c, round(1000 * time)
+    statement = sa.select(columns.node_index).where(
+        columns.start_time_ms <= time_ms, columns.end_time_ms > time_ms
+    )
+    return list(connection.scalars(statement))
+
+
+def select_online_contacts(connection: sa.Connection, time: float) -> dict[int, int]:
+    """Return the last contact, in ms, of each node that was not yet overdue at `time`.
+
+    During an outage of the catalog, or after its backup, no node becomes overdue.
+    """
+    time_ms, interval_ms = round(1000 * time), round(1000 * HEALTH_INTERVAL_S)
+    outage = connection.execute(sa.select(catalog_outage)).first()
+    if outage is not None and time_ms < outage.end_time_ms + interval_ms:
+        time_ms = min(time_ms, outage.start_time_ms)
+    statement = sa.select(nodes.c.node_index, nodes.c.contact_time_ms)
+    return dict(
+        connection.execute(statement.where(nodes.c.contact_time_ms > max(0, time_ms - interval_ms))).all()
+    )
+
+
 def select_node_statuses(
     connection: sa.Connection,
     node_indexes: Collection[int] | None = None,
@@ -255,6 +310,7 @@ def upsert_node_statuses(connection: sa.Connection, statuses: Collection[NodeSta
             msgspec.msgpack.encode(item.health),
             item.fault_time_ms,
             item.warnings_start_time_ms,
+            item.first_boot_time_ms,
             *astuple(item.cursor),
         )
         for item in statuses

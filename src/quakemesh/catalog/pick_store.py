@@ -162,6 +162,23 @@ def select_picks(connection: sa.Connection, query: PickQuery) -> list[StoredPick
     return picks
 
 
+def select_last_updates(
+    connection: sa.Connection, start_time: float, end_time: float, node_indexes: Sequence[int]
+) -> list[Observation]:
+    """Return the last stored measurement of each pick of `node_indexes` between the two times."""
+    columns, interval_ms = schema.picks.c, (round(1000 * start_time), round(1000 * end_time))
+    # Bound parameters could exceed the database's limit. The sum keeps the planner off the nodes' index.
+    is_listed = (columns.node_index + 0).in_(sa.bindparam("indexes", node_indexes, literal_execute=True))
+    statement = sa.select(columns.measurements, *columns[Pick.__struct_fields__]).where(
+        columns.arrival_time_ms.between(*interval_ms), columns.measurements.is_not(None), is_listed
+    )
+    if not (id_ranges := select_id_ranges(connection, *interval_ms)):
+        return []
+    is_in_range = sa.or_(*(columns.pick_id.between(item.start, item[-1]) for item in id_ranges))
+    rows = connection.execute(statement.where(is_in_range))
+    return [unpack_rows(Pick(*row[1:]), row[0][-ROW_BYTES:])[0][1] for row in rows]
+
+
 def build_unassociated_condition() -> sa.ColumnElement[bool]:
     columns = schema.picks.c
     is_associated = sa.exists().where(schema.event_picks.c.pick_id == columns.pick_id)

@@ -9,6 +9,7 @@ from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.event_store import find_event
 from quakemesh.catalog.events import Event
 from quakemesh.catalog.schema import recordings
+from quakemesh.protocol.peak_reports import PeakState
 from quakemesh.protocol.waveforms import Recording, Segment
 
 _BYTE_COUNT = sa.func.length(recordings.c.segments).label("byte_count")
@@ -32,6 +33,7 @@ def insert_recording(
         *interval,
         recording.peak_acceleration,
         msgspec.msgpack.encode(segments),
+        *(msgspec.structs.astuple(recording.interval_peak) if recording.interval_peak else (None,) * 3),
     )
     insert_rows(connection, recordings, recordings.c.keys(), [row])
     statement = sa.select(recordings.c.event_id, recordings.c.peak_acceleration, _BYTE_COUNT).where(
@@ -63,6 +65,21 @@ def select_peaks(connection: sa.Connection, event: Event) -> dict[int, float]:
         _HAS_MEMBER,
     )
     return dict(connection.execute(statement).all())
+
+
+def select_interval_peaks(
+    connection: sa.Connection, event: Event
+) -> list[tuple[int, float, float, float, int]]:
+    """Return each recording's node index, peak and interval, and `ENDED` if it is complete."""
+    columns = recordings.c
+    statement = sa.select(
+        columns.node_index,
+        peak := sa.func.coalesce(columns.peak_acceleration, columns.interval_peak),
+        sa.func.coalesce(columns.interval_start_time, columns.start_time),
+        sa.func.coalesce(columns.interval_end_time, columns.end_time),
+        sa.case((columns.peak_acceleration > 0, PeakState.ENDED.value), else_=PeakState.ONGOING.value),
+    ).where(columns.event_id.in_((event.event_id, *event.linked_event_ids)), peak > 0, _HAS_MEMBER)
+    return list(map(tuple, connection.execute(statement)))
 
 
 def select_byte_counts(

@@ -82,6 +82,7 @@ nodes = sa.Table(
     sa.Column("health", sa.LargeBinary, nullable=False),
     sa.Column("fault_time_ms", sa.BigInteger, nullable=False, server_default="0"),
     sa.Column("warnings_start_time_ms", sa.BigInteger),
+    sa.Column("first_boot_time_ms", sa.BigInteger),
 )
 
 # When each node first received a live alert of a quake, and under which of its IDs.
@@ -121,6 +122,15 @@ sensing_gaps = sa.Table(
     sa.Column("node_index", sa.BigInteger, primary_key=True),
     sa.Column("start_time_ms", sa.BigInteger, nullable=False),
     sa.Column("is_certain", sa.Boolean, nullable=False, server_default=sa.true()),
+)
+
+# The intervals in which a node reported a fault that falsifies its peaks. An open one ends at 2**62.
+sensor_faults = sa.Table(
+    "sensor_faults",
+    metadata,
+    sa.Column("node_index", sa.BigInteger, primary_key=True),
+    sa.Column("start_time_ms", sa.BigInteger, primary_key=True),
+    sa.Column("end_time_ms", sa.BigInteger, nullable=False),
 )
 
 # At most one row: the latest interval for which the database has no uploads, as after a restart or a restore.
@@ -338,7 +348,7 @@ rollout_nodes = sa.Table(
     sa.Index("rollout_nodes_state", "state"),
 )
 
-# Each associator's latest `PeakReport` of each event.
+# Each associator's merged `PeakReport` of each event.
 peak_reports = sa.Table(
     "peak_reports",
     metadata,
@@ -357,6 +367,7 @@ recordings = sa.Table(
     sa.Column("end_time", sa.Double, nullable=False),
     sa.Column("peak_acceleration", sa.Double),
     sa.Column("segments", sa.LargeBinary),
+    *(sa.Column(name, sa.Double) for name in ("interval_peak", "interval_start_time", "interval_end_time")),
     sa.Index("recordings_event_id", "event_id"),
     sa.Index("recordings_end_time", "end_time"),
 )

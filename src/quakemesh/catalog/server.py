@@ -55,9 +55,9 @@ logger = logging.getLogger(__name__)
 async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef] = ()) -> None:
     """Serve the catalog until cancelled. `extra_routes` are those of an embedding program."""
     roster_file = RosterFile(config)
-    _, facilities_error = read_facilities(config.facilities_file)
-    if facilities_error:  # A restart after a quake must not depend on the file.
-        logger.error("facilities_file: %s", facilities_error)
+    _, facilities_errors = read_facilities(config.facilities_file)
+    if facilities_errors:  # A restart after a quake must not depend on the file.
+        logger.error("facilities_file: %s", ". ".join(facilities_errors))
     with open_database(config) as database:
         database.read(require_same_network, roster_file.roster)
         roster_file.roster = database.read(select_newest_roster, roster_file.roster)

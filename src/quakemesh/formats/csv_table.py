@@ -11,9 +11,10 @@ import math
 import re
 import unicodedata
 import zlib
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import chain, islice
+from itertools import chain, count, islice
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -114,15 +115,19 @@ class TableRow:
 
 
 def read_table(
-    path: Path, required_columns: Sequence[str], aliases: Mapping[str, Sequence[str]] | None = None
+    path: Path,
+    required_columns: Sequence[str],
+    aliases: Mapping[str, Sequence[str]] | None = None,
+    on_error: Callable[[InputError], None] | None = None,
 ) -> Iterator[TableRow]:
     """Yield the data rows of the UTF-8 file `path`. Columns are addressed in lower case with underscores.
 
     A column that the header lacks is read from the first of its `aliases` that the header has.
+    With `on_error`, a malformed row is passed to it and skipped, and invalid bytes are read as U+FFFD.
     """
     try:
-        with report_file_errors(path), _open_table(path) as lines:
-            yield from _read_rows(*_read_header(path, lines, required_columns, aliases or {}))
+        with report_file_errors(path), _open_table(path, "replace" if on_error else "strict") as lines:
+            yield from _read_rows(*_read_header(path, lines, required_columns, aliases or {}), on_error)
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: the file is not UTF-8 text; save it as CSV UTF-8") from error
     except csv.Error as error:
@@ -130,10 +135,10 @@ def read_table(
 
 
 @contextlib.contextmanager
-def _open_table(path: Path) -> Iterator[Iterator[str]]:
+def _open_table(path: Path, errors: str) -> Iterator[Iterator[str]]:
     open_file = gzip.open if path.suffix == ".gz" else open
     try:
-        with open_file(path, "rt", encoding="utf-8-sig", newline="") as lines:
+        with open_file(path, "rt", encoding="utf-8-sig", errors=errors, newline="") as lines:
             yield lines
     except (gzip.BadGzipFile, EOFError, zlib.error) as error:
         raise InputError(f"{path} is not a whole gzip file: {error}") from error
@@ -200,20 +205,44 @@ def _read_header(
     )
 
 
-def _read_rows(table: _Table, lines: Iterator[str]) -> Iterator[TableRow]:
-    # Without `strict`, an unclosed quote would silently consume the remaining rows.
-    reader = csv.reader(lines, delimiter=table.separator, skipinitialspace=True, strict=True)
-    row_number = table.header_row_number
-    try:
-        for row_number, padded_cells in enumerate(reader, start=table.header_row_number + 1):
-            cells = [normalize_text(cell) for cell in padded_cells]
-            row = TableRow(table, row_number, cells)
-            if any(cells[table.column_count :]):
-                raise row.build_error(
-                    f"{len(cells)} cells, but the header has {table.column_count}; "
-                    f"quote values that contain {table.separator!r}"
-                )
-            if any(cells):
-                yield row
-    except csv.Error as error:
-        raise InputError(f"{table.path}, row {row_number + 1}: malformed CSV: {error}") from error
+def _read_rows(
+    table: _Table, lines: Iterator[str], on_error: Callable[[InputError], None] | None
+) -> Iterator[TableRow]:
+    row_lines: list[str] = []
+    unread_lines: deque[str] = deque()
+
+    def read_line() -> str | None:
+        if (line := unread_lines.popleft() if unread_lines else next(lines, None)) is not None:
+            row_lines.append(line)
+        return line
+
+    def create_reader() -> Iterator[list[str]]:
+        # Without `strict`, an unclosed quote would silently consume the remaining rows.
+        return csv.reader(
+            iter(read_line, None), delimiter=table.separator, skipinitialspace=True, strict=True
+        )
+
+    reader = create_reader()
+    for row_number in count(table.header_row_number + 1):
+        row_lines.clear()
+        try:
+            cells = [normalize_text(cell) for cell in next(reader)]
+        except StopIteration:
+            return
+        except csv.Error as error:
+            cause = f"malformed CSV: {error}"
+        else:
+            if not any(cells[table.column_count :]):
+                if any(cells):
+                    yield TableRow(table, row_number, cells)
+                continue
+            cause = (
+                f"{len(cells)} cells, but the header has {table.column_count}; "
+                f"quote values that contain {table.separator!r}"
+            )
+        row_error = TableRow(table, row_number, []).build_error(cause)
+        if on_error is None:
+            raise row_error
+        on_error(row_error)
+        unread_lines.extendleft(reversed(row_lines[1:]))  # An unclosed quote has consumed them.
+        reader = create_reader()

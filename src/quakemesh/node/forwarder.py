@@ -188,6 +188,8 @@ class _Session:
             batch.snapshots,
             pick_copies,
             tuple(map(build_measurements, batch.measured_picks)),
+            batch.peak_reports,
+            batch.siren_receipts,
         )
         was_answered, self._was_answered = self._was_answered, False
         content = _summarize_upload(upload)
@@ -258,7 +260,8 @@ class _BatchReader:
         if _get_retry_after(error) or isinstance(getattr(error, "reason", None), ConnectionRefusedError):
             return  # The size was not the cause.
         self.byte_count_max = max(_BATCH_BYTES_MIN, batch.byte_count // 2)
-        if len(batch.snapshots) == 1 and not (batch.picks or batch.certificates or batch.measured_picks):
+        has_reports = batch.measured_picks or batch.peak_reports or batch.siren_receipts
+        if len(batch.snapshots) == 1 and not (batch.picks or batch.certificates or has_reports):
             self._is_reading_ahead = True
             if self._sent_ahead_entry_id is None:
                 self._sent_ahead_entry_id, self._blocked_time = batch.last_entry_id, time.monotonic()

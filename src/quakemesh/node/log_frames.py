@@ -12,11 +12,20 @@ from collections.abc import Iterator
 import msgspec
 
 from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.delivery_receipts import SirenReceipt
+from quakemesh.protocol.peak_reports import PeakReport
 from quakemesh.protocol.picks import Pick
-from quakemesh.protocol.upload import LivenessSnapshot, LogRecord, Record
+from quakemesh.protocol.upload import LivenessSnapshot, LogRecord
 from quakemesh.protocol.upload_measurements import MeasuredPick, PackedRows
 
-_RECORD_TYPES: tuple[type[Record], ...] = (Pick, Certificate, EpochChange, LivenessSnapshot)
+_RECORD_TYPES: tuple[type[LogRecord], ...] = (
+    Pick,
+    Certificate,
+    EpochChange,
+    LivenessSnapshot,
+    PeakReport,
+    SirenReceipt,
+)
 _MARKER = b"\xc1QMR"
 _HEADER = struct.Struct("<4sHI")  # marker, content length, content CRC-32
 

@@ -1,4 +1,4 @@
-"""Sends an associator's peak reports to the catalog, after each warning's first seconds."""
+"""Logs an associator's peak reports and sends them ahead of its log, after each warning's first seconds."""
 
 import asyncio
 import contextlib
@@ -11,7 +11,7 @@ from quakemesh.errors import VerificationError
 from quakemesh.member.uploader import Uploader
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node.district_peaks import DistrictPeaks
-from quakemesh.protocol.peak_reports import PEAK_REPORTS
+from quakemesh.protocol.peak_reports import PEAK_REPORTS, PeakReport
 
 REPORT_INTERVAL_S = 2.0
 
@@ -23,7 +23,8 @@ _RETRY_DELAY_PER_AGE = 0.1
 class PeakUploader:
     """Every node runs one, since any can become an associator during the shaking. The others send nothing."""
 
-    def __init__(self) -> None:
+    def __init__(self, save_report: Callable[[PeakReport], None]) -> None:
+        self._save_report = save_report
         self._peaks = DistrictPeaks()
         self._has_alert, self._has_report = asyncio.Event(), asyncio.Event()
 
@@ -44,7 +45,8 @@ class PeakUploader:
                 await asyncio.sleep(delay_s)
                 if hold_s := get_hold_s():
                     await asyncio.sleep(hold_s)  # Once only, so that a series of warnings loses no record.
-                self._peaks.add_records(records := list_records(), get_time())
+                for report in self._peaks.add_records(records := list_records(), get_time()):
+                    self._save_report(report)
                 if self._peaks.list_due_reports():
                     self._has_report.set()
                 delay_s = REPORT_INTERVAL_S if any(records) else _IDLE_INTERVAL_S

@@ -1,4 +1,4 @@
-"""The node's durable log of picks, certificates, liveness snapshots and epoch changes. All calls block."""
+"""The node's durable log of picks, certificates, reports and epoch changes. All calls block."""
 
 import contextlib
 import hashlib
@@ -17,6 +17,8 @@ from quakemesh.node.log_frames import decode_frame, encode_frame
 from quakemesh.node.log_salvage import salvage_frames
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
+from quakemesh.protocol.delivery_receipts import SirenReceipt
+from quakemesh.protocol.peak_reports import PeakReport
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import (
     INITIAL_RECEIPT,
@@ -98,6 +100,8 @@ class Batch:
     snapshots: tuple[LivenessSnapshot, ...] = ()
     byte_count: int = 0
     measured_picks: tuple[MeasuredPick, ...] = ()
+    peak_reports: tuple[PeakReport, ...] = ()
+    siren_receipts: tuple[SirenReceipt, ...] = ()
 
 
 def is_corruption(error: Exception) -> bool:
@@ -197,6 +201,8 @@ class PickLog:
             tuple(snapshots),
             byte_count,
             tuple(record for record in records if isinstance(record, MeasuredPick)),
+            tuple(record for record in records if isinstance(record, PeakReport)),
+            tuple(record for record in records if isinstance(record, SirenReceipt)),
         )
 
     def count_backlog(self) -> int:

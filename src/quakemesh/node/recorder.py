@@ -26,6 +26,8 @@ from quakemesh.node.pick_log import (
 )
 from quakemesh.node.process_info import read_boot_id
 from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.delivery_receipts import SirenReceipt
+from quakemesh.protocol.peak_reports import PeakReport
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import INITIAL_RECEIPT, LivenessSnapshot, LogRecord, Receipt
 from quakemesh.protocol.upload_measurements import MeasuredPick
@@ -142,6 +144,10 @@ class Recorder:
     def save_snapshot(self, snapshot: LivenessSnapshot) -> None:
         self._queue_record(snapshot)
 
+    def save_report(self, report: PeakReport | SirenReceipt) -> None:
+        """A receipt waits for the next health report, because a drill starts all sirens at once."""
+        self._queue_record(report)
+
     def discard_epoch_changes(self, last_number: int) -> None:
         """Drop the changes up to epoch `last_number`. The next saved change deletes their rows."""
         self._discarded_epoch_number = last_number
@@ -229,7 +235,7 @@ class Recorder:
             self._has_failed = False
             del self._unsaved[: len(records)]
             for record in records:
-                if not isinstance(record, EpochChange):
+                if not isinstance(record, EpochChange | SirenReceipt):
                     self.entry_saved.set()
                 if isinstance(record, Pick):
                     self._on_pick_saved(record)

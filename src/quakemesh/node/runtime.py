@@ -60,7 +60,7 @@ class NodeRuntime:
         self.activity_log = ActivityLog(config.data_directory)
         self.waveforms = WaveformService(config.data_directory)
         self.pick_copies = PickCopies(PickCopyFiles(config.data_directory), self.is_catalog_busy)
-        self.peak_uploader = PeakUploader()
+        self.peak_uploader = PeakUploader(recorder.save_report)
         self.alert_log = DeferredLog(_logger)
         self.save_schedule = SaveSchedule(self._request_saves)
         self.measurements = MeasurementCollector(recorder.save_measurements, self.save_schedule.get_hold_s)
@@ -77,6 +77,7 @@ class NodeRuntime:
             self.siren, siren.is_catching_up = siren, lambda: not endpoint.node.has_synchronized_events
             siren.set_station(member.station)
             siren.receipts.get_network_time = self.sensing.get_network_time
+            siren.receipts.on_receipt = self.recorder.save_report
             siren.on_start = self.sensing.handle_siren_start
             endpoint.node.set_alarm_intensity(siren.alarm_intensity)
             endpoint.execute_effects(
@@ -136,6 +137,11 @@ class NodeRuntime:
         for delivery in effects.deliveries:
             with log_exception("cannot record an alert"):
                 self._record_delivery(delivery)
+        for state in effects.warnings:
+            with log_exception("cannot record an alert"):
+                node = self.endpoint.node
+                station = node.roster.get_member(node.node_index).station
+                self.waveforms.handle_undelivered_warning(state, station, self.sensing.get_network_time())
         if effects.epoch_changes:
             self.recorder.discard_epoch_changes(self.endpoint.node.chain.discarded_number)
         for change in effects.epoch_changes:
@@ -153,7 +159,9 @@ class NodeRuntime:
             self.save_schedule.add_block(block, lambda: self.endpoint.read_clock().monotonic - now.monotonic)
             if self.config.records_waveforms:
                 correction_s = self.sensing.get_sample_correction_s(now)
-                self.waveforms.buffer.add_block(block, correction_s, now.wall - now.monotonic)
+                host_offset_s = now.wall - now.monotonic
+                network_offset_s = host_offset_s + (self.endpoint.node.compute_clock_offset_s(now) or 0.0)
+                self.waveforms.buffer.add_block(block, correction_s, host_offset_s, network_offset_s)
 
     def record_update(self, update: AmplitudeUpdate) -> None:
         self.measurements.add_update(update)
@@ -235,7 +243,12 @@ async def run_node(
             sensing.run_checks,
             partial(runtime.activity_log.run_writer, sensing.get_network_time, get_hold_s),
             partial(runtime.pick_copies.run_writer, sensing.get_network_time),
-            partial(runtime.waveforms.run_capture, sensing.get_network_time, get_hold_s),
+            partial(
+                runtime.waveforms.run_capture,
+                sensing.get_network_time,
+                get_hold_s,
+                environment.is_clock_synchronized,
+            ),
             runtime.save_schedule.run_saves,
         ]
         if config.catalog_url is not None:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from quakemesh.node.siren_driver import EFFECT_DELAY_S_MAX, Request, Run
 from quakemesh.protocol.delivery_receipts import SirenReceipt
+from quakemesh.protocol.event_ids import get_event_time
 from quakemesh.protocol.health import ACTIVITY_ENTRY_COUNT_MAX
 from quakemesh.uptime import get_uptime_s
 
@@ -16,6 +17,8 @@ class SirenReceipts:
 
     def __init__(self, on_change: Callable[[], None]) -> None:
         self.get_network_time: Callable[[], float] = time.time
+        self.on_receipt: Callable[[SirenReceipt], None] = lambda _receipt: None
+        """Called with each new or changed receipt, which must be logged: later warnings evict it here."""
         self._on_change = on_change
         self._receipts: dict[str, SirenReceipt] = {}
         self._starting_runs: list[Run] = []
@@ -31,13 +34,14 @@ class SirenReceipts:
     def record_start(self, request: Request, run: Run | None) -> None:
         """`run` is None if the command of `request` could not start."""
         time_ms = round(1000 * self.get_network_time())
-        if self._add_receipt(SirenReceipt(request.warning_id, "sounded" if run else "silent", time_ms)):
+        receipt = SirenReceipt(request.warning_id, "sounded" if run else "silent", time_ms)
+        if self._add_receipt(receipt):
             self._starting_runs += [run] if run else []
-            self._on_change()
+            self._report_change(receipt)
 
     def record_miss(self, warning_id: str) -> None:
-        if self._add_receipt(SirenReceipt(warning_id, "missed", 0)):
-            self._on_change()
+        if self._add_receipt(receipt := SirenReceipt(warning_id, "missed", 0)):
+            self._report_change(receipt)
 
     def check_commands(self) -> None:
         """A command that fails before it can have taken effect has made no sound."""
@@ -48,8 +52,12 @@ class SirenReceipts:
             if not run.has_exited:
                 self._starting_runs.append(run)
             elif run.process.returncode and (receipt := self._receipts.get(run.request.warning_id)):
-                self._receipts[receipt.event_id] = replace(receipt, outcome="silent")
-                self._on_change()
+                self._receipts[receipt.event_id] = receipt = replace(receipt, outcome="silent")
+                self._report_change(receipt)
+
+    def _report_change(self, receipt: SirenReceipt) -> None:
+        self._on_change()
+        self.on_receipt(receipt)
 
     def _add_receipt(self, receipt: SirenReceipt) -> bool:
         known = self._receipts.get(receipt.event_id)
@@ -58,5 +66,5 @@ class SirenReceipts:
         self._receipts[receipt.event_id] = receipt
         if len(self._receipts) > ACTIVITY_ENTRY_COUNT_MAX:
             # The old warnings that a node receives after an outage must not evict an alarm.
-            del self._receipts[min(self._receipts.values(), key=lambda item: item.time_ms).event_id]
+            del self._receipts[min(self._receipts, key=get_event_time)]
         return True

@@ -20,11 +20,13 @@ from quakemesh.mesh.effects import Delivery
 from quakemesh.node.peak_attribution import Arrival, find_peak_interval
 from quakemesh.node.recording_files import RecordingFiles
 from quakemesh.node.recording_journal import JournalEntry
-from quakemesh.node.waveform_buffer import WaveformBuffer
+from quakemesh.node.waveform_buffer import BUFFER_DURATION_S, WaveformBuffer
 from quakemesh.protocol.waveforms import RECORDING_PARTS, RECORDINGS, Recording, Segment, split_recording
 from quakemesh.seismology.types import Solution, Station
 from quakemesh.side_jobs import log_exception
+from quakemesh.uptime import get_uptime_s
 from quakemesh.waiting import wait_for_event
+from quakemesh.warning.state import WarningState
 
 LEAD_S, TAIL_S = 15.0, 75.0
 """A recording starts and ends this long before and after the origin time."""
@@ -57,6 +59,11 @@ class _Quake:
     """Those from before a restart."""
     journal_offset: int = 0
     journal_end_time: float = -math.inf
+    network_offset_s: float | None = None
+    """The quake's time minus the monotonic clock's. While it is unknown, no sample of this process counts.
+
+    A board without a real-time clock resumes at the time of its power cut, and so do its peers.
+    """
 
     def compute_arrival(self) -> Arrival:
         if not isinstance(self.source, Arrival):
@@ -87,9 +94,30 @@ class WaveformService:
         if event_id not in self._quakes:
             self._quakes[event_id] = _Quake(alert.solution.origin_time, (alert.solution, station))
         self._quakes[event_id].source = alert.solution, station
+        if delivery.deadline > get_uptime_s():
+            self._quakes[event_id].network_offset_s = alert.expiry_time - delivery.deadline
         for linked_id in delivery.event_ids & self._quakes.keys():
             self._quakes[linked_id].is_active = False
         self._quakes[event_id].is_active = alert.status != "cancelled"
+
+    def handle_undelivered_warning(self, state: WarningState, station: Station, now: float) -> None:
+        """Record a quake whose alert had expired when it arrived, as after a dropout.
+
+        If the clock has not passed the expiry either, it may have resumed from before the quake.
+        """
+        version = state.latest
+        alert, origin_time = version.alert, version.alert.solution.origin_time
+        is_known = any(key in self._quakes or key in self._event_ids for key in state.event_ids)
+        if is_known or alert.drill or state.is_cancelled or now - origin_time > BUFFER_DURATION_S:
+            return
+        self.handle_delivery(Delivery(version.certificate, state.warning_id, -math.inf), station)
+        has_expired = now > alert.expiry_time or math.isfinite(version.deadline)
+        if has_expired and self.buffer.select_segments(origin_time - LEAD_S, origin_time):
+            offset_s = alert.expiry_time - version.deadline
+            self._quakes[alert.event_id].network_offset_s = (
+                offset_s if math.isfinite(offset_s) else now - get_uptime_s()
+            )
+            self.request_save()
 
     def request_save(self) -> None:
         self._is_save_requested.set()
@@ -101,7 +129,10 @@ class WaveformService:
         await self._access_files(self._mark_all_pending, "cannot mark the recordings as pending")
 
     async def run_capture(
-        self, get_time: Callable[[], float], get_hold_s: Callable[[], float] = float
+        self,
+        get_time: Callable[[], float],
+        get_hold_s: Callable[[], float] = float,
+        is_clock_synchronized: Callable[[], bool] = bool,
     ) -> None:
         """`get_time` is the network's time. Recordings leave the buffer whether or not the disk responds.
 
@@ -112,6 +143,9 @@ class WaveformService:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._run_writer())
                 while True:
+                    undated = [item for item in self._quakes.values() if item.network_offset_s is None]
+                    for quake in undated if undated and is_clock_synchronized() else ():
+                        quake.network_offset_s = get_time() - get_uptime_s()
                     self._queue_recordings(get_time(), _FINISH_DELAY_S_MAX if get_hold_s() else 0.0)
                     if not await wait_for_event(self._is_save_requested, SAVE_INTERVAL_S) and get_hold_s():
                         await wait_for_event(self._is_save_requested, get_hold_s())
@@ -156,6 +190,7 @@ class WaveformService:
                 saved_segments=segments,
                 journal_offset=offset,
                 journal_end_time=max(segment.end_time for segment in segments),
+                network_offset_s=known.network_offset_s if (known := self._quakes.get(event_id)) else None,
             )
 
     async def _run_writer(self) -> None:
@@ -179,7 +214,9 @@ class WaveformService:
 
     async def _extend_journal(self, event_id: str, quake: _Quake) -> None:
         start_time = max(quake.origin_time - LEAD_S, quake.journal_end_time)
-        if segments := self.buffer.select_segments(start_time, quake.origin_time + TAIL_S):
+        if segments := self.buffer.select_segments(
+            start_time, quake.origin_time + TAIL_S, quake.network_offset_s
+        ):
             entry = JournalEntry(quake.origin_time, quake.compute_arrival(), tuple(segments))
             append = partial(self._files.append_to_journal, event_id, quake.journal_offset, entry)
             if offset := await self._access_files(append, "cannot save a recording"):
@@ -204,7 +241,7 @@ class WaveformService:
         others = (other.compute_arrival() for other in self._quakes.values() if other.is_active)
         peak_interval = find_peak_interval(quake.compute_arrival(), others, end_time)
         return self.buffer.build_recording(
-            event_id, start_time, end_time, peak_interval, quake.saved_segments
+            event_id, start_time, end_time, peak_interval, quake.saved_segments, quake.network_offset_s
         )
 
     async def _access_files(self, function: Callable[[], _ResultT], failure_message: str) -> _ResultT | None:

@@ -18,7 +18,7 @@ Outcome = Literal["sounded", "silent", "missed"]
 
 
 class SirenReceipt(msgspec.Struct, frozen=True, array_like=True):
-    """Part of a node's signed health report. `time_ms` is the network's time at the start of the command."""
+    """A node logs it, and repeats its latest in health reports. `time_ms` is when the command started."""
 
     event_id: EventId
     outcome: Outcome

@@ -14,8 +14,10 @@ import msgspec
 
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.catalog_requests import Endpoint
+from quakemesh.protocol.delivery_receipts import SirenReceipt
 from quakemesh.protocol.health import Health
 from quakemesh.protocol.observations import OBSERVATION_BYTES, unpack_observation
+from quakemesh.protocol.peak_reports import PeakReport
 from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
 from quakemesh.protocol.upload_measurements import MeasuredPick, Measurements
 from quakemesh.seismology.types import Observation
@@ -80,7 +82,7 @@ class LivenessSnapshot(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 Record = Pick | Certificate | EpochChange | LivenessSnapshot
-LogRecord = Record | MeasuredPick
+LogRecord = Record | MeasuredPick | PeakReport | SirenReceipt
 
 
 def pack_detector_input(received_time_ms: int, record: bytes) -> bytes:
@@ -108,6 +110,8 @@ class Upload(msgspec.Struct, frozen=True, omit_defaults=True):
     """Other nodes' picks that the sender received as their aggregator. They are not entries of its log."""
     measurements: Annotated[tuple[Measurements, ...], msgspec.Meta(max_length=RECORD_COUNT_MAX)] = ()
     """Of the sender's own picks, in this upload or an earlier one."""
+    peak_reports: Annotated[tuple[PeakReport, ...], msgspec.Meta(max_length=RECORD_COUNT_MAX)] = ()
+    siren_receipts: Annotated[tuple[SirenReceipt, ...], msgspec.Meta(max_length=RECORD_COUNT_MAX)] = ()
 
 
 class Receipt(msgspec.Struct, frozen=True):

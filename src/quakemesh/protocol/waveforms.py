@@ -16,9 +16,13 @@ from quakemesh.protocol.decoding import decode_untrusted
 SAMPLE_TYPE = np.dtype(("<f4", 3))
 """East, north and vertical acceleration in m/s²."""
 PEAK_ACCELERATION_MAX = 1000.0
+GAP_S_MAX = 2.0
+"""A longer gap in a node's samples or updates may have hidden the peak."""
 
 _PART_BYTES = 8192
 
+_Time = Annotated[float, msgspec.Meta(ge=0, le=2**32)]
+_Peak = Annotated[float, msgspec.Meta(gt=0, le=PEAK_ACCELERATION_MAX)]
 _FloatT = TypeVar("_FloatT", np.float32, np.float64)
 
 
@@ -31,7 +35,7 @@ def select_valid_samples(samples: NDArray[_FloatT]) -> NDArray[_FloatT]:
 class Segment(msgspec.Struct, frozen=True, array_like=True):
     """Evenly spaced samples of `SAMPLE_TYPE`."""
 
-    start_time: Annotated[float, msgspec.Meta(ge=0, le=2**32)]
+    start_time: _Time
     sample_rate_hz: Annotated[float, msgspec.Meta(ge=1, le=10_000)]
     data: Annotated[bytes, msgspec.Meta(min_length=1)]
 
@@ -63,11 +67,21 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
         )
 
 
+class IntervalPeak(msgspec.Struct, frozen=True, array_like=True):
+    """The peak of the stronger horizontal axis in an interval without a gap."""
+
+    peak: _Peak
+    start_time: _Time
+    end_time: _Time
+
+
 class Recording(msgspec.Struct, frozen=True):
     event_id: EventId
-    peak_acceleration: Annotated[float, msgspec.Meta(gt=0, le=PEAK_ACCELERATION_MAX)] | None
+    peak_acceleration: _Peak | None
     """Of the stronger horizontal axis. None if there is none, or if a gap may have hidden the peak."""
     segments: Annotated[tuple[Segment, ...], msgspec.Meta(min_length=1)]
+    interval_peak: IntervalPeak | None = None
+    """Of the strongest part of the quake's shaking, even if that is incomplete. Release 0.3.0 stored none."""
 
     def measure_strength(self) -> float:
         """Return the peak, or without one that of the samples, to decide which recordings to keep."""
@@ -76,7 +90,30 @@ class Recording(msgspec.Struct, frozen=True):
 
 def measure_peak(segments: Iterable[Segment]) -> float | None:
     """Return the peak of the stronger horizontal axis without its offset, or None if it has no motion."""
-    horizontal = select_valid_samples(np.concatenate([segment.samples for segment in segments]))[:, :2]
+    return _measure_sample_peak(np.concatenate([segment.samples for segment in segments]))
+
+
+def find_interval_peak(segments: Iterable[Segment]) -> IntervalPeak | None:
+    """Return the strongest interval. Invalid samples are a gap, and so are those that repeat a constant."""
+    parts = list(segments)
+    samples = np.concatenate([part.samples for part in parts])
+    times = np.concatenate(
+        [item.start_time + np.arange(len(item.samples)) / item.sample_rate_hz for item in parts]
+    )
+    is_usable = (np.abs(samples) < PEAK_ACCELERATION_MAX).all(axis=1)
+    is_usable[1:] &= (samples[1:] != samples[:-1]).any(axis=1)
+    samples, times = samples[is_usable], times[is_usable]
+    starts = np.flatnonzero(np.abs(np.diff(times)) > GAP_S_MAX) + 1
+    peaks = (
+        IntervalPeak(peak, float(run_times[0]), float(run_times[-1]))
+        for run, run_times in zip(np.split(samples, starts), np.split(times, starts), strict=True)
+        if (peak := _measure_sample_peak(run))
+    )
+    return max(peaks, key=lambda item: item.peak, default=None)
+
+
+def _measure_sample_peak(samples: NDArray[np.float32]) -> float | None:
+    horizontal = select_valid_samples(samples)[:, :2]
     if not len(horizontal):
         return None
     peak = float(np.abs(horizontal - horizontal.mean(axis=0, dtype=np.float64)).max())

@@ -28,8 +28,8 @@ QUERY_PATH = "/fdsnws/dataselect/1/query?start=2020-01-01&end=2030-01-01"
 SAMPLES = np.random.default_rng(1).normal(size=(12_000, 3)).astype("<f4")
 
 
-async def upload_recording(network, node_index, event_id, peak=1.0, start_s=0):
-    segment = Segment(ORIGIN_TIME + start_s, 100, SAMPLES[100 * start_s :][:9000].tobytes())
+async def upload_recording(network, node_index, event_id, peak=1.0, start_s=0, origin_time=ORIGIN_TIME):
+    segment = Segment(origin_time + start_s, 100, SAMPLES[100 * start_s :][:9000].tobytes())
     send_request = network.create_uploader(node_index).send_request
     return await asyncio.to_thread(send_request, RECORDINGS, Recording(event_id, peak, (segment,)))
 
@@ -188,7 +188,7 @@ async def test_node_records_a_quake_and_refills_a_catalog_that_lost_it(tmp_path,
 async def test_peak_belongs_to_its_own_quake(tmp_path, monkeypatch, origin_delays_s, expected_peaks):
     monkeypatch.setattr(waveform_service, "SAVE_INTERVAL_S", 0.01)
     network, service, files = Network(tmp_path), WaveformService(tmp_path), RecordingFiles(tmp_path)
-    samples = np.zeros((3, 18_000))
+    samples = np.random.default_rng(0).normal(0, 1e-4, (3, 18_000))
     for delay_s, peak in ((5, 1), (70, 4), (80, 2)):
         samples[0, 100 * (20 + delay_s)] = peak
     service.buffer.add_block(SampleBlock(ORIGIN_TIME - 20, 100, *samples))

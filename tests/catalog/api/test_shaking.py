@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from quakemesh.catalog.shaking.sites import merge_reports
+from quakemesh.catalog.shaking.sites import NodeUploads, merge_reports
 from quakemesh.protocol.peak_reports import PEAK_REPORTS, PEAK_ROW, PeakReport, PeakState
 from quakemesh.seismology.ground_motion import compute_intensity
 from quakemesh.seismology.types import Station
@@ -38,8 +38,9 @@ async def network(tmp_path, database_url):
 
 
 async def send_report(network, rows, sender=0, event_id="a", report_s=30):
-    """A row has a node index, its peak, the end of its record and its state. The S wave is at 2.4 s."""
+    """A row has a node index, a peak, optionally a start, an end and a state. The S wave is at 2.4 s."""
     origin_time = network.solution.origin_time
+    rows = [row if len(row) == len(PEAK_ROW) else (*row[:2], 0.5, *row[2:]) for row in rows]
     report = PeakReport(event_id, origin_time, origin_time + report_s, np.array(rows, PEAK_ROW).tobytes())
     return await asyncio.to_thread(network.create_uploader(sender).send_request, PEAK_REPORTS, report)
 
@@ -64,7 +65,7 @@ async def test_cell_whose_sites_went_silent_is_as_strong_as_its_neighbors_until_
     assert (middle["is_estimated"], middle["site_count"], middle["silent_count"]) == (True, 0, 4)
     assert middle["intensity"] == pytest.approx(west["intensity"], abs=0.5)
     await network.upload_records(4)
-    await upload_recording(network, 5, "a", 9.0)
+    await upload_recording(network, 5, "a", 9.0, origin_time=network.solution.origin_time)
     grid = await network.fetch_json(GRID_PATH, OPERATOR_TOKEN)
     assert [site["site_id"] for site in grid["silent_sites"]] == ["site-6", "site-7"]
     assert (list_cells(grid)[1]["site_count"], list_cells(grid)[1]["measured_peak"]) == (1, 9.0)
@@ -83,11 +84,11 @@ def test_upload_clears_a_silent_node_only_if_it_follows_the_missing_update(tmp_p
     """The node picks at 1 s, and misses its update 24 s later. It uploads its measurements after 26 s."""
     roster, origin_time = Network(tmp_path, STATIONS).roster, SOLUTION.origin_time
     report = PeakReport(
-        "a", origin_time, origin_time + 30, np.array([(0, 2.0, 13, OVERDUE)], PEAK_ROW).tobytes()
+        "a", origin_time, origin_time + 30, np.array([(0, 2.0, 1, 13, OVERDUE)], PEAK_ROW).tobytes()
     )
     contacts = {0: round(1000 * (origin_time + contact_s))}
     peaks = merge_reports(
-        roster, roster.stations, SOLUTION, [(1, report)], lambda _: contacts, origin_time + 31
+        roster, roster.stations, SOLUTION, [(1, report)], NodeUploads(contacts), origin_time + 31
     )
     assert np.isfinite(peaks.silence_time[0]) == is_silent
 
@@ -188,7 +189,9 @@ async def test_report_counts_only_in_its_senders_district(tmp_path):
         ] == [48]
 
 
-@pytest.mark.parametrize("row", [(0, np.nan, 1, 0), (0, -1, 1, 0), (0, 1, np.inf, 0)])
+@pytest.mark.parametrize(
+    "row", [(0, np.nan, 0, 1, 0), (0, -1, 0, 1, 0), (0, 1, 0, np.inf, 0), (0, 1, np.nan, 1, 0)]
+)
 def test_report_with_an_invalid_number_is_refused(row):
     with pytest.raises(ValueError, match="rows: expected"):
         PeakReport("a", 0.0, 0.0, np.array([row], PEAK_ROW).tobytes())

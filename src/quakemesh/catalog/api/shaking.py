@@ -17,8 +17,9 @@ from quakemesh.catalog.events import Event
 from quakemesh.catalog.operators import require_operator
 from quakemesh.catalog.shaking import exports
 from quakemesh.catalog.shaking.grid import summarize_public_areas
+from quakemesh.catalog.shaking.peak_records import insert_peak_reports
 from quakemesh.catalog.shaking.rescue_map import RescueMap, build_rescue_map
-from quakemesh.catalog.shaking.sites import SitePeaks, insert_peak_reports, reduce_to_sites, select_site_peaks
+from quakemesh.catalog.shaking.sites import SitePeaks, reduce_to_sites, select_site_peaks
 from quakemesh.catalog.shared_results import SharedResults
 from quakemesh.member.request_batcher import RequestBatcher
 from quakemesh.protocol.peak_reports import PEAK_REPORTS, PeakReport
@@ -125,6 +126,6 @@ class ShakingService:
 def _can_fill_an_area(roster: Roster) -> bool:
     stations, indexes = roster.stations, np.arange(len(roster))
     can_measure = np.isin(indexes, np.setdiff1d(roster.sensor_indexes, roster.quarantined_indexes))
-    columns = (can_measure.astype(float), can_measure, np.full(len(roster), np.nan))
+    columns = (can_measure.astype(float), can_measure, np.full(len(roster), np.nan), can_measure)
     node_peaks = SitePeaks(indexes, stations.latitude, stations.longitude, *columns)
     return bool(summarize_public_areas(reduce_to_sites(node_peaks, stations)))

@@ -192,7 +192,8 @@ class UploadService:
         cost = (
             _UPLOAD_COST + len(upload.picks) + len(upload.pick_copies) + _CERTIFICATE_COST * certificate_count
         )
-        cost += len(upload.measurements) + len(msgspec.msgpack.encode(upload.snapshots)) // _STORED_PICK_BYTES
+        cost += len(upload.measurements) + len(upload.siren_receipts) + len(upload.peak_reports)
+        cost += len(msgspec.msgpack.encode((upload.snapshots, upload.peak_reports))) // _STORED_PICK_BYTES
         if delay_s := 1.0 if sender.pending_receipt is not None else sender.charge_cost(cost):
             headers = {"Retry-After": str(math.ceil(delay_s))}
             raise self._count_refusal("rate_limited", web.HTTPTooManyRequests(headers=headers))

@@ -11,6 +11,9 @@ from quakemesh.seismology.network_extent import NetworkExtent
 DEFAULT_DAMAGE_INTENSITY = 7.0
 FACILITY_COUNT_MAX = 50_000
 
+_LISTED_ERROR_COUNT_MAX = 5
+_CHECKED_POSITION_COUNT_MAX = 100
+
 
 class Facility(msgspec.Struct, frozen=True):
     name: str
@@ -20,31 +23,42 @@ class Facility(msgspec.Struct, frozen=True):
     """The Modified Mercalli intensity from which it is expected to be damaged."""
 
 
-def read_facilities(path: Path | None) -> tuple[list[Facility], str | None]:
-    """Return the facilities of the valid rows, and the first error."""
-    facilities, errors = [], []
+def read_facilities(path: Path | None) -> tuple[list[Facility], list[str]]:
+    """Return the facilities of the valid rows, and the errors."""
+    facilities: list[Facility] = []
+    row_errors: list[InputError] = []
+    file_errors = []
     try:
-        rows = () if path is None else read_table(path, ("name", "latitude", "longitude"))
+        rows = (
+            ()
+            if path is None
+            else read_table(path, ("name", "latitude", "longitude"), on_error=row_errors.append)
+        )
         for index, row in enumerate(rows):
             if index == FACILITY_COUNT_MAX:
                 raise InputError(f"{path}: expected at most {FACILITY_COUNT_MAX} facilities")
             try:
                 facilities.append(_parse_facility(row))
             except InputError as error:
-                errors.append(str(error))
+                row_errors.append(error)
     except InputError as error:
-        return facilities, str(error)
-    return facilities, f"{errors[0]}. Rows skipped: {len(errors)}" if errors else None
+        file_errors.append(f"{error}. The rest of the file was not read" if facilities else str(error))
+    if name := next((item.name for item in facilities if "\N{REPLACEMENT CHARACTER}" in item.name), None):
+        file_errors.append(f"{path}: the name {name!r} is not UTF-8 text; save the file as CSV UTF-8")
+    errors = list(map(str, row_errors[:_LISTED_ERROR_COUNT_MAX]))
+    return facilities, [*file_errors, *errors, *([f"Rows skipped: {len(row_errors)}"] if row_errors else [])]
 
 
-def find_position_error(facilities: list[Facility], extent: NetworkExtent) -> str | None:
-    """Return an error if the facility farthest from `extent` fits it with other signs or order."""
+def find_position_errors(facilities: list[Facility], extent: NetworkExtent) -> list[str]:
+    """Return errors for the facilities farthest from `extent` that fit it with other signs or order."""
     positions = [item.latitude for item in facilities], [item.longitude for item in facilities]
-    farthest = facilities[extent.compute_distance_km(*positions).argmax()]
-    if correction := extent.find_correction(farthest.latitude, farthest.longitude):
-        advice = "did you mean {}, {}?".format(*correction)
-        return f"facility {farthest.name!r} is at {farthest.latitude}, {farthest.longitude}; {advice}"
-    return None
+    farthest_indexes = extent.compute_distance_km(*positions).argsort()[::-1][:_CHECKED_POSITION_COUNT_MAX]
+    errors = []
+    for item in map(facilities.__getitem__, farthest_indexes.tolist()):
+        if correction := extent.find_correction(item.latitude, item.longitude):
+            advice = "did you mean {}, {}?".format(*correction)
+            errors.append(f"facility {item.name!r} is at {item.latitude}, {item.longitude}; {advice}")
+    return errors[:_LISTED_ERROR_COUNT_MAX]
 
 
 def _parse_facility(row: TableRow) -> Facility:

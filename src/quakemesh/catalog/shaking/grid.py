@@ -15,8 +15,8 @@ CELL_DEGREES = 0.01
 """1.1 km from south to north."""
 SITE_COUNT_MIN = 3
 """With fewer, the median would describe one home, or one faulty sensor."""
-SILENCE_INTENSITY_MIN = 4.0
-"""A site that falls silent in weaker shaking has most likely lost only its Wi-Fi."""
+SILENCE_INTENSITY_MIN = 3.5
+"""It is shown as IV. A site that falls silent in weaker shaking has most likely lost only its Wi-Fi."""
 
 _ROW_LENGTH = 2**17
 _MARGIN_CELL_COUNT = 2
@@ -24,6 +24,8 @@ _DILATED_CELL_COUNT_MAX = 20_000
 _SEARCH_CELL_COUNT = 4
 _SITE_SPACING_KM = 1.5
 _PRIOR_WEIGHT = 0.5
+_UNCONFIRMED_RATIO_MIN = 0.5
+"""Fewer than `SITE_COUNT_MIN` sites can be faulty, so they count as at least this share of the typical."""
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,8 @@ class ShakingGrid:
     measured_peak: FloatArray
     site_count: IndexArray
     silent_count: IndexArray
+    nearby_silent_count: IndexArray
+    """In the cell and the eight around it."""
     is_site_silent: BoolArray
     """By row of the `SitePeaks`."""
 
@@ -53,15 +57,14 @@ def build_grid(
     """
     site_keys = _compute_keys(sites.latitude, sites.longitude, CELL_DEGREES)
     keys = np.union1d(site_keys, _compute_keys(latitude, longitude, CELL_DEGREES))
-    margin = [row * _ROW_LENGTH + column for row, column in _list_offsets(_MARGIN_CELL_COUNT)]
-    if len(dilated_keys := np.unique(keys[:, np.newaxis] + margin)) <= _DILATED_CELL_COUNT_MAX:
+    if len(dilated_keys := np.unique(_dilate_keys(keys, _MARGIN_CELL_COUNT))) <= _DILATED_CELL_COUNT_MAX:
         keys = dilated_keys
     south, west = _compute_corners(keys, CELL_DEGREES)
     centers = south + CELL_DEGREES / 2, west + CELL_DEGREES / 2
     cells = np.searchsorted(keys, site_keys)
     medians, counts = _compute_medians(cells[sites.is_measured], sites.peak[sites.is_measured], len(keys))
     # The sites that have failed may have shaken the most, so they can raise a cell but never lower it.
-    all_medians, all_counts = _compute_medians(cells, sites.peak, len(keys))
+    all_medians, all_counts = _compute_medians(cells[sites.peak > 0], sites.peak[sites.peak > 0], len(keys))
     distances_km = compute_distance_km(solution.latitude, solution.longitude, *centers)
     forecasts = compute_peak_acceleration(
         S_HORIZONTAL_SOIL, solution.magnitude, distances_km, solution.depth_km
@@ -69,13 +72,23 @@ def build_grid(
     residuals = _interpolate_residuals(keys, centers[0], np.log(medians / forecasts), counts)
     peaks = np.where(counts >= SITE_COUNT_MIN, medians, forecasts * np.exp(residuals))
     peaks = np.where(all_counts > counts, np.maximum(peaks, all_medians), peaks)
-    is_silent = np.isfinite(sites.silence_time) & (compute_intensity(peaks)[cells] >= SILENCE_INTENSITY_MIN)
+    intensities = compute_intensity(np.maximum(peaks[cells], sites.peak)).round(1)
+    is_silent = np.isfinite(sites.silence_time) & (intensities >= SILENCE_INTENSITY_MIN)
     silent_counts = np.bincount(cells[is_silent], minlength=len(keys))
-    return ShakingGrid(keys, *centers, peaks, medians, counts, silent_counts, is_silent)
+    nearby_keys = np.sort(_dilate_keys(site_keys[is_silent], 1))
+    nearby_counts = np.searchsorted(nearby_keys, keys, "right") - np.searchsorted(nearby_keys, keys)
+    return ShakingGrid(keys, *centers, peaks, medians, counts, silent_counts, nearby_counts, is_silent)
+
+
+def is_near_sensors(latitude: FloatArray, longitude: FloatArray, sensor_positions: FloatArray) -> BoolArray:
+    """Return whether each position's public square, or an adjacent one, has a sensor."""
+    sensor_keys = np.unique(_compute_keys(sensor_positions[0], sensor_positions[1], PUBLIC_AREA_DEGREES))
+    return np.isin(_compute_keys(latitude, longitude, PUBLIC_AREA_DEGREES), _dilate_keys(sensor_keys, 1))
 
 
 def summarize_public_areas(sites: SitePeaks) -> list[dict[str, float]]:
     """An area with too few measured sites is omitted."""
+    sites = sites.select_rows(sites.peak > 0)
     site_keys = _compute_keys(sites.latitude, sites.longitude, PUBLIC_AREA_DEGREES)
     keys, cells = np.unique(site_keys, return_inverse=True)
     medians, counts = _compute_medians(cells[sites.is_measured], sites.peak[sites.is_measured], len(keys))
@@ -105,6 +118,12 @@ def _compute_corners(keys: IndexArray, cell_degrees: float) -> tuple[FloatArray,
     return rows * cell_degrees, (columns - _ROW_LENGTH // 2) * cell_degrees
 
 
+def _dilate_keys(keys: IndexArray, radius: int) -> IndexArray:
+    """Return the keys within `radius` cells of each of `keys`, with repetitions."""
+    offsets = [row * _ROW_LENGTH + column for row, column in _list_offsets(radius)]
+    return np.ravel(keys[:, np.newaxis] + offsets)
+
+
 def _list_offsets(radius: int) -> list[tuple[int, int]]:
     pairs = itertools.product(range(-radius, radius + 1), repeat=2)
     return [(row, column) for row, column in pairs if row**2 + column**2 <= radius * (radius + 1)]
@@ -125,6 +144,9 @@ def _interpolate_residuals(
     """Return a mean of nearby `residuals` by inverse distance. Far from all, it is the event's median."""
     prior = float(np.median(residuals[counts > 0])) if counts.any() else 0.0
     residuals, weights = np.nan_to_num(residuals - prior), np.minimum(counts, SITE_COUNT_MIN)
+    residuals = np.maximum(
+        residuals, np.where(counts < SITE_COUNT_MIN, np.log(_UNCONFIRMED_RATIO_MIN), -np.inf)
+    )
     sums, weight_sums = np.zeros(len(keys)), np.full(len(keys), _PRIOR_WEIGHT)
     height_km = CELL_DEGREES * KM_PER_DEGREE
     widths_km = height_km * np.cos(np.radians(latitude))

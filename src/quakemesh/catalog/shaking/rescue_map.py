@@ -1,5 +1,6 @@
 """The operators' map of one event: its grid, the ranked facilities and the silent sites."""
 
+import itertools
 from pathlib import Path
 
 import msgspec
@@ -7,8 +8,14 @@ import numpy as np
 from msgspec.structs import asdict
 
 from quakemesh.catalog.events import Event
-from quakemesh.catalog.shaking.facilities import Facility, find_position_error, read_facilities
-from quakemesh.catalog.shaking.grid import CELL_DEGREES, SITE_COUNT_MIN, ShakingGrid, build_grid
+from quakemesh.catalog.shaking.facilities import Facility, find_position_errors, read_facilities
+from quakemesh.catalog.shaking.grid import (
+    CELL_DEGREES,
+    SITE_COUNT_MIN,
+    ShakingGrid,
+    build_grid,
+    is_near_sensors,
+)
 from quakemesh.catalog.shaking.sites import SitePeaks
 from quakemesh.formats.timestamps import format_time
 from quakemesh.protocol.roster import Roster
@@ -29,21 +36,23 @@ class Cell(msgspec.Struct, frozen=True):
 
 
 class RankedFacility(Facility, frozen=True):
-    """The further fields are those of its cell."""
+    """The further fields are those of its cell. `silent_count` includes the eight cells around that."""
 
-    intensity: float
+    intensity: float | None
+    """None if no sensor is near. Its rank then follows from the source's forecast."""
     is_estimated: bool
     silent_count: int
 
 
 class SilentSite(msgspec.Struct, frozen=True):
-    """`intensity` is that of its cell."""
+    """`intensity` and `is_estimated` are those of its cell."""
 
     site_id: str
     latitude: float
     longitude: float
     last_heard_time: str
     intensity: float
+    is_estimated: bool
 
 
 class RescueMap(msgspec.Struct, frozen=True):
@@ -60,26 +69,34 @@ class RescueMap(msgspec.Struct, frozen=True):
 def build_rescue_map(
     roster: Roster, event: Event, sites: SitePeaks, facilities_file: Path | None
 ) -> RescueMap:
-    facilities, facilities_error = read_facilities(facilities_file)
+    facilities, errors = read_facilities(facilities_file)
     facility_positions = np.array([(item.latitude, item.longitude) for item in facilities]).reshape(-1, 2).T
     sensor_positions = np.stack((roster.stations.latitude, roster.stations.longitude))[
         :, roster.sensor_indexes
     ]
-    if facilities and not facilities_error and sensor_positions.size:
-        facilities_error = find_position_error(facilities, NetworkExtent.from_positions(*sensor_positions))
+    if facilities and sensor_positions.size:
+        errors += find_position_errors(facilities, NetworkExtent.from_positions(*sensor_positions))
     grid = build_grid(event.solution, sites, *np.hstack((sensor_positions, facility_positions)))
     cells = _list_cells(grid)
-    facility_cells = map(cells.__getitem__, grid.find_cells(*facility_positions).tolist())
+    known_positions = np.hstack((sensor_positions, (sites.latitude, sites.longitude)))
+    is_known = is_near_sensors(grid.latitude, grid.longitude, known_positions).tolist()
+    nearby_counts = grid.nearby_silent_count.tolist()
+    ranking = sorted(
+        zip(facilities, grid.find_cells(*facility_positions).tolist(), strict=True),
+        key=lambda pair: (
+            round(pair[0].damage_intensity - cells[pair[1]].intensity, 1),
+            -nearby_counts[pair[1]],
+        ),
+    )
     ranked = [
         RankedFacility(
             **asdict(item),
-            intensity=cell.intensity,
-            is_estimated=cell.is_estimated,
-            silent_count=cell.silent_count,
+            intensity=cells[index].intensity if is_known[index] else None,
+            is_estimated=cells[index].is_estimated,
+            silent_count=nearby_counts[index],
         )
-        for item, cell in zip(facilities, facility_cells, strict=True)
+        for item, index in ranking
     ]
-    ranked.sort(key=lambda item: (round(item.damage_intensity - item.intensity, 1), -item.silent_count))
     silent = sites.select_rows(grid.is_site_silent)
     silent_cells = grid.find_cells(silent.latitude, silent.longitude)
     columns = (silent.node_index, silent.latitude, silent.longitude, silent.silence_time, silent_cells)
@@ -90,11 +107,13 @@ def build_rescue_map(
             longitude,
             format_time(time),
             cells[cell].intensity,
+            cells[cell].is_estimated,
         )
         for index, latitude, longitude, time, cell in zip(*(item.tolist() for item in columns), strict=True)
     ]
     silent_sites.sort(key=lambda site: -site.intensity)
-    return RescueMap(event.event_id, CELL_DEGREES, cells, ranked, facilities_error, silent_sites)
+    areas = list(itertools.compress(cells, is_known))
+    return RescueMap(event.event_id, CELL_DEGREES, areas, ranked, ". ".join(errors) or None, silent_sites)
 
 
 def _list_cells(grid: ShakingGrid) -> list[Cell]:

@@ -5,7 +5,9 @@ import { formatCount, formatPosition, formatQuantity } from "./format.js";
 
 const ROW_COUNT_MAX = 25;
 
-const formatIntensity = ({ intensity, is_estimated }) => `${is_estimated ? "≈ " : ""}${intensity.toFixed(1)}`;
+function formatIntensity({ intensity, is_estimated }) {
+  return intensity === null ? "Unknown: no sensor near" : `${is_estimated ? "≈ " : ""}${intensity.toFixed(1)}`;
+}
 
 /** Give the squares of the public map a center, as those of the other grids have. */
 export function centerAreas({ areas, area_degrees: size }) {
