@@ -14,3 +14,4 @@ arrival must serve first. No rule on those requests can separate them, and the s
 So the operator can now supply one: residents who subscribe with one of `priority_codes` precede all others
 (`test_resident_with_a_priority_code_precedes_nearer_subscriptions_from_many_networks`). The code is stored with the subscription, so that removing a leaked one
 takes effect. The nodes' enrollment codes were rejected: they are for one use, and gateways do not know them.
+Without codes the bug is open: `test_later_bulk_subscriptions_do_not_delay_a_resident` is an expected failure.

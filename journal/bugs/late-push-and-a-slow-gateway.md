@@ -22,4 +22,4 @@
 stepped 45 s forward. The message, `Date.now()` and the stored offset are equal in both. A service worker has no monotonic clock that outlasts its
 own short life, and the browser does not tell when the push service accepted the message. So any rule treats both alike. Silence would miss a real
 warning, so the alarm sounds, after at most 3 s; a shorter wait would sound late pushes behind a slow gateway.
-`test_push_that_seems_late_sounds_if_no_gateway_answers` runs both cases.
+`test_only_a_live_push_sounds_if_no_gateway_answers` runs both cases, and the late one is an expected failure. For a time it asserted that the late push sounds, which hid the bug.

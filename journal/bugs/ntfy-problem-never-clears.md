@@ -9,3 +9,5 @@
   that of the topics.
 - **Cost:** None.
 - **Test:** `test_problem_ends_with_the_outage_in_which_an_alarm_expired`.
+- **Reproduction:** The tester's server had the default limit of 30 subscriptions, which is now reported too. The rerun adds the manual's
+  `visitor-subscription-limit`, and changes nothing else.

@@ -14,3 +14,6 @@
 **Second fix, for a webhook on two gateways.** A webhook cannot be read, and explanations do not travel through the mesh. A gateway therefore holds an
 explanation from before its start, and reads the streams of its `page.backup_urls` and upstream gateways for 2 s:
 `test_unsent_explanation_does_not_follow_a_correction_that_its_gateway_missed`. If none answers, its inputs are the same as if no correction existed, and it posts.
+
+**Third fix.** It keeps asking the silent gateways every 10 s for 15 minutes, so the correction at least follows. The case in which none ever answers is an
+expected failure of that test again; for a time it asserted the stale text.

@@ -21,4 +21,4 @@ ntfy 2.21 and 2.41, a message is cached for the server's one lifetime or not at 
 scheduled messages, which are at least 10 s late. An uncached alarm would miss every iPhone, and any phone that reconnects
 while it is live. A late alarm is preferred to those misses.
 This is now a documented limit. The manual sets `cache-duration: 1m`, and the gateway logs a longer duration, which it reads from the `expires` of a marker:
-`test_long_cache_duration_is_logged`, `test_short_cache_drops_an_alarm_and_loses_no_cancellation`. The claim has taken the probe's place.
+`test_server_that_cannot_serve_is_reported`, `test_short_cache_drops_an_alarm_and_loses_no_cancellation`. The claim has taken the probe's place.

@@ -27,3 +27,8 @@
   `test_stalled_requests_of_a_concurrent_receiver_delay_no_version`.
 - **Test:** `test_stalled_request_stays_open_and_delays_no_repeat_version_or_quake`,
   `test_next_version_overtakes_a_stalled_request_only_if_the_slow_receiver_is_concurrent`, `test_stalled_warning_cannot_arrive_after_its_cancellation`.
+
+**Fifth fix.** A real quake with no open request, or a magnitude at least 1 above those of its open requests, starts 0.5 s after the last request. That adds
+only a few requests to a serial receiver's backlog: `test_stalled_request_delays_no_new_quake_and_no_much_larger_magnitude`. Starting them at once was tried, and
+reordered the messages of a healthy receiver. Other versions still wait by default, which is an expected failure of
+`test_stalled_requests_of_a_concurrent_receiver_delay_no_version`.

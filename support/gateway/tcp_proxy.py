@@ -2,6 +2,11 @@
 
 import asyncio
 import contextlib
+import ctypes
+import socket
+import struct
+
+_SO_ATTACH_FILTER, _BPF_RETURN = 26, 0x06
 
 
 class TcpProxy:
@@ -11,6 +16,13 @@ class TcpProxy:
 
     def silence_connections(self):
         self._silent_writers |= self.writers
+
+    def drop_packets(self):
+        """Unlike silence, this also stops the acknowledgements. It needs Linux."""
+        program = ctypes.create_string_buffer(struct.pack("HBBI", _BPF_RETURN, 0, 0, 0))
+        for writer in (item for item in self.writers if not item.is_closing()):
+            option = struct.pack("HP", 1, ctypes.addressof(program))
+            writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, option)
 
     async def forward_connection(self, reader, writer):
         target_reader, target_writer = await asyncio.open_connection("127.0.0.1", self._target_port)

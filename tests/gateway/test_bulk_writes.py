@@ -134,3 +134,11 @@ async def test_one_client_neither_keeps_a_worker_full_nor_evicts_backups(
         query = "?backup=true" * (index % 2)
         assert (await request_stream(gateway, query, f"100.64.2.{index}")).status == 200
     assert not backup.content.at_eof() and backup.content.exception() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="many addresses look like many residents")
+async def test_client_with_many_addresses_keeps_no_resident_out(start_gateway, request_stream):
+    gateway = await start_gateway(worker_connection_count_max=10)
+    for index in range(10):
+        await request_stream(gateway, address=f"100.64.0.{index}")
+    assert (await request_stream(gateway, address="100.64.1.1")).status == 200

@@ -152,6 +152,13 @@ def test_few_dead_gateways_take_both_streams_of_few_pages_and_those_find_others(
     assert len(lost) > page_count / 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a page has only two streams")
+def test_second_failure_before_the_first_is_replaced_leaves_every_page_a_stream():
+    _, gateways, choices = create_choices((8, 8, 8, 7), 10)
+    dead = (gateways[0], next(item for item in gateways if item.url in gateways[0].partners))
+    assert all(any(item not in dead for item in choice.current) for choice in choices)
+
+
 def test_no_sequence_of_failures_and_returns_puts_both_streams_into_one_domain():
     rng = random.Random(0)
     for choice in create_choices((8, 8, 8, 7), 3)[2]:

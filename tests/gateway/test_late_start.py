@@ -5,12 +5,14 @@ import asyncio
 import pytest
 
 from quakemesh.gateway import sources
-from quakemesh.gateway.api import REPLAY_DURATION_S
-from quakemesh.gateway.config import NtfyConfig
-from quakemesh.gateway.feed import EpochsUpdate
+from quakemesh.gateway.api import REPLAY_DURATION_S, Coverage
+from quakemesh.gateway.config import NtfyAreasConfig, NtfyConfig
+from quakemesh.gateway.feed import EpochsUpdate, StatusUpdate
+from quakemesh.gateway.outputs.ntfy_areas import AreaPublisher
+from quakemesh.gateway.outputs.output import Output
 from quakemesh.gateway.subscription import Subscription
 from quakemesh.member.warning_store import WarningStore
-from support.gateway.network import LATITUDE, LONGITUDE, Client, Gateway
+from support.gateway.network import LATITUDE, LONGITUDE, Client, Gateway, build_past_delivery, build_state
 from support.gateway.separate_quakes import SeparateQuakes
 from support.waiting import cancel_task, wait_until
 
@@ -117,3 +119,50 @@ async def test_output_with_slow_records_cancels_an_alarm_that_the_cancellations_
     await gateway.wait_for_storage("cancelled", sent_count=1)
     is_disk_ready.set()
     await wait_until(lambda: "Warning cancelled" in list_titles())
+
+
+async def test_restarted_client_sounds_once_and_cancels_where_it_sounded(
+    network, gateway, connect_client, tmp_path
+):
+    options = {"position": (LATITUDE + 0.3, LONGITUDE), "state_file": tmp_path / "state"}
+    gateway.publish(network.issue_alert(magnitude=7.0, age_s=-600))
+    first = await connect_client(gateway.url, **options)
+    await first.wait_for_alerts(1)
+    await cancel_task(first.task)
+    second = await connect_client(gateway.url, **options)
+    await second.wait_for_alerts(1)
+    network.newest_alerts.clear()
+    gateway.publish(network.issue_alert(status="cancelled", magnitude=2.0))
+    await second.wait_for_alerts(2)
+    assert [alert.alarm for alert in first.alerts + second.alerts] == ["sound", None, "cancel"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an alarm must not wait for its record's write")
+async def test_client_that_dies_before_its_write_gets_the_cancellation(
+    network, gateway, connect_client, tmp_path, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        patch.setattr("quakemesh.member.warning_store.replace_file", lambda *_arguments, **_options: None)
+        client = await connect_client(gateway.url, state_file=tmp_path / "state")
+        gateway.publish(network.issue_alert())
+        await client.wait_for_alerts(1)
+        await cancel_task(client.task)
+    gateway.publish(network.issue_alert(status="cancelled"))
+    client = await connect_client(gateway.url, state_file=tmp_path / "state")
+    gateway.publish(network.issue_alert("drill", drill=True))
+    assert (await client.wait_for_alerts(1))[0].alert.status == "cancelled"
+
+
+def test_area_publisher_plans_no_topic_for_an_old_history(network, monkeypatch):
+    """With 1,000 areas, that would delay an alarm by seconds after every start."""
+    publisher, planned_ids = AreaPublisher(NtfyAreasConfig("http://127.0.0.1"), None, print), set()
+    monkeypatch.setattr(Output, "_plan_messages", lambda _output, event_id: planned_ids.add(event_id))
+    for index, rows in enumerate((((0, 0, 0),), ((0, 0, 1),))):
+        publisher.publish_update(StatusUpdate(True, coverage=Coverage(LATITUDE, LONGITUDE, 100, rows)))
+        network.clock_offset_s = -100
+        for status in ("active", "cancelled"):
+            delivery = network.issue_alert(f"{status}{index}", status=status)
+            publisher.publish_update(
+                build_state(build_past_delivery(delivery.certificate, f"{status}{index}"))
+            )
+    assert planned_ids == {"cancelled0", "cancelled1"}

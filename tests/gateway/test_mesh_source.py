@@ -291,3 +291,20 @@ async def test_network_without_a_possible_quorum_cannot_warn(
     await wait_for_port(port)
     health = await wait_until(fetch_tested_health)
     assert not health["can_warn"] and health["silent_test"]["failure"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the silent test runs no picker or detector")
+async def test_silent_test_fails_if_no_node_can_pick(mesh_configs, start_service, exit_stack):
+    async def fetch_test_state():
+        async with aiohttp.request("GET", f"http://127.0.0.1:{port}/health") as response:
+            return (await response.json())["silent_test"]
+
+    for mesh in mesh_configs[:-1]:
+        await exit_stack.enter_async_context(open_endpoint(mesh, Environment(), lambda _effects: None))
+    port = find_free_port()
+    start_service(run_gateway(GatewayConfig(mesh_configs[-1], port=port, silent_test=SilentTestConfig(1))))
+    await wait_for_port(port)
+    await wait_until(fetch_test_state)
+    for _ in range(2 * TIMEOUT_S):  # A loaded machine can fail a test for another reason.
+        assert (await fetch_test_state())["success_time"] is None
+        await asyncio.sleep(0.5)

@@ -26,7 +26,8 @@ from quakemesh.gateway.outputs.ntfy_server import NtfyServer, encode_claim
 from quakemesh.gateway.outputs.output import Message, Output
 from quakemesh.warning import policy
 from quakemesh.warning.state import AlertVersion, WarningState
-from support.gateway.network import LATITUDE, LONGITUDE, build_past_delivery
+from quakemesh.warning.tables import WarningTable
+from support.gateway.network import LATITUDE, LONGITUDE, build_past_delivery, build_state
 from support.gateway.separate_quakes import SeparateQuakes
 from support.gateway.tcp_proxy import open_tcp_proxy
 from support.ports import find_free_port
@@ -231,6 +232,39 @@ async def test_stronger_shaking_under_the_same_id_sounds_again_once(
         await asyncio.sleep(5 * (count == 1))
 
 
+@pytest.mark.parametrize(("message_age_s", "expected_ids"), [(11, ["a"]), (0, [])])
+def test_first_alarm_that_was_sent_late_does_not_stand_for_the_second(network, message_age_s, expected_ids):
+    state, log = build_state(network.issue_alert()), claims.TopicLog(WarningTable())
+    issued_time = state.latest.alert.issued_time
+    log.add_claim(claims.Claim(1, "sound", "a", issued_time - 31))
+    log.add_message("a", issued_time - message_age_s, is_cancellation=False)
+    assert log.list_missing_ids(policy.Action("sound", state, state.latest, "a")) == expected_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither server can publish on a condition")
+async def test_gateway_that_stalls_after_its_claim_repeats_no_alarm(
+    network, server, start_gateways, monkeypatch
+):
+    async def publish_after_the_other(output, *arguments, **options):
+        if not stalled_outputs:
+            stalled_outputs.append(output)
+            gateways[1].publish(alarm)
+            await wait_for_ids(server, 1)
+        await publish(output, *arguments, **options)
+
+    target = (
+        (ntfy.NtfyOutput, "_publish_text")
+        if isinstance(server, Ntfy)
+        else (mqtt.MqttOutput, "_publish_record")
+    )
+    gateways = await start_gateways(server.build_config(), server.build_config())
+    publish, stalled_outputs = getattr(*target), []
+    monkeypatch.setattr(*target, publish_after_the_other)
+    gateways[0].publish(alarm := network.issue_alert(age_s=-600))
+    await wait_for_ids(server, 1)
+    assert await list_alarms_before_drills(network, server, gateways) == ["a"]
+
+
 async def test_alarm_during_a_restart_of_the_server_is_sent_once(network, server, start_gateways):
     gateways = await start_gateways(server.build_config(), server.build_config())
     server.process.terminate()
@@ -432,6 +466,19 @@ async def test_restored_explanation_is_sent_unless_the_broker_has_had_its_correc
         assert await receive_text() == "Thunder b."
 
 
+NO_RECORD_REMAINS = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="with the gateway's disk and ntfy's cache lost, no record remains",
+)
+EXCEEDS_BURST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="ntfy accepts a burst of only 60 requests by default"
+)
+RETRIES_UNCACHED_MESSAGE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="iPhones get only a message that ntfy has stored"
+)
+
+
 @pytest.mark.parametrize("server", [Ntfy], indirect=True)
 class TestNtfy:
     async def test_cancellation_replaces_the_alarms_of_all_merged_ids(self, network, server, start_gateways):
@@ -535,9 +582,12 @@ class TestNtfy:
         await asyncio.sleep(2)
         assert len(await server.list_ids(priority=2, topics=topics)) == 12
 
-    @pytest.mark.parametrize("has_disk", [True, False])
+    @pytest.mark.parametrize(
+        ("has_disk", "silent_count_max"),
+        [(True, 0), (False, 1), pytest.param(False, 0, marks=NO_RECORD_REMAINS)],
+    )
     async def test_restart_repeats_no_cancellation_that_the_cache_has_lost(
-        self, network, server, start_gateways, tmp_path, has_disk
+        self, network, server, start_gateways, tmp_path, has_disk, silent_count_max
     ):
         history_file = tmp_path / "history" if has_disk else None
         (gateway,) = await start_gateways(server.build_config() | {"history_file": history_file})
@@ -558,8 +608,7 @@ class TestNtfy:
         gateway.publish(build_past_delivery(cancellation.certificate, "a"))
         gateway.publish(network.issue_alert("new", status="cancelled"))
         assert await wait_for_ids(server, 1, priority=3) == ["new"]
-        # With no record anywhere it is repeated, but silently.
-        assert await wait_for_ids(server, not has_disk, priority=2) == ([] if has_disk else ["a"])
+        assert len(await server.list_ids(priority=2)) <= silent_count_max
 
     async def test_server_that_stalls_after_the_claim_publishes_no_expired_alarm(
         self, network, server, start_gateways, monkeypatch
@@ -623,21 +672,22 @@ async def test_default_limit_of_ntfy_lasts_for_four_quakes_on_10_topics_just_aft
     assert "status 429" not in caplog.text
 
 
-async def test_default_limit_of_ntfy_lasts_for_a_quake_on_56_topics_just_after_a_start(
-    network, start_program, start_gateways, tmp_path, caplog
+@pytest.mark.parametrize("topic_count", [56, pytest.param(80, marks=EXCEEDS_BURST)])
+async def test_default_limit_of_ntfy_lasts_for_a_quake_just_after_a_start(
+    network, start_program, start_gateways, tmp_path, caplog, topic_count
 ):
     """The alert has 3 s left, which is less than the server takes to allow one more request."""
 
     async def has_ended():
-        return "dropped an expired" in caplog.text or len(await server.list_ids(topics=topics)) == 56
+        return "dropped an expired" in caplog.text or len(await server.list_ids(topics=topics)) == topic_count
 
     await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
-    topics = [f"area{index}" for index in range(56)]
+    topics = [f"area{index}" for index in range(topic_count)]
     (gateway,) = await start_gateways(server.build_config(topics))
     await asyncio.sleep(1)
     gateway.publish(network.issue_alert(age_s=27))
     await wait_until(has_ended)
-    assert len(await server.list_ids(topics=topics)) == 56
+    assert len(await server.list_ids(topics=topics)) == topic_count
     assert "status 429" not in caplog.text
 
 
@@ -871,7 +921,10 @@ async def test_write_only_topic_does_not_double_the_alarms_of_another(
     assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
 
-async def test_message_that_ntfy_streams_but_cannot_store_is_repeated_once(network, start_gateway):
+@pytest.mark.parametrize("expected_count", [2, pytest.param(1, marks=RETRIES_UNCACHED_MESSAGE)])
+async def test_message_that_ntfy_streams_but_cannot_store_is_repeated_once(
+    network, start_gateway, expected_count
+):
     """iPhones read only the cache, so the one repeat is safer than none."""
 
     async def handle_request(request):
@@ -886,4 +939,4 @@ async def test_message_that_ntfy_streams_but_cannot_store_is_repeated_once(netwo
         for event_id in "ab":
             gateway.publish(network.issue_alert(event_id, status="cancelled"))
         await wait_until(lambda: "b" in sequence_ids)
-    assert sequence_ids.count("a") == 2
+    assert sequence_ids.count("a") == expected_count

@@ -499,9 +499,27 @@ async def test_slow_receiver_gets_only_one_speculative_request(network, stalled_
     assert b"aftershock" in (await receiver.wait_for_requests(3))[2].body
 
 
-async def test_stalled_requests_of_a_concurrent_receiver_delay_no_version(network, stalled_webhook):
+async def test_stalled_request_delays_no_new_quake_and_no_much_larger_magnitude(
+    network, stalled_webhook, monkeypatch
+):
+    monkeypatch.setattr(WEBHOOK_TIMEOUT, 2 * TIMEOUT_S)
     receiver, webhook = stalled_webhook
-    webhook._config = msgspec.structs.replace(webhook._config, is_concurrent=True)
+    for count, (event_id, magnitude) in enumerate((("a", 3.5), ("a", 6.0), ("b", 4.0)), start=1):
+        webhook.publish(network.issue_alert(event_id, magnitude=magnitude, age_s=-2 * TIMEOUT_S))
+        await receiver.wait_for_requests(count)
+
+
+LOOKS_LIKE_A_BACKLOG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two stalled requests look like a serial receiver's backlog"
+)
+
+
+@pytest.mark.parametrize("is_concurrent", [True, pytest.param(False, marks=LOOKS_LIKE_A_BACKLOG)])
+async def test_stalled_requests_of_a_concurrent_receiver_delay_no_version(
+    network, stalled_webhook, is_concurrent
+):
+    receiver, webhook = stalled_webhook
+    webhook._config = msgspec.structs.replace(webhook._config, is_concurrent=is_concurrent)
     for count in (1, 2, 2):
         webhook.publish(network.issue_alert(age_s=-2 * TIMEOUT_S))
         await receiver.wait_for_requests(count)
@@ -649,10 +667,16 @@ async def test_restart_posts_the_unsent_messages_and_repeats_no_other(
     ]
 
 
-@pytest.mark.parametrize("is_peer_running", [True, False])
+CORRECTION_IS_UNREACHABLE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without any peer, a missed correction looks like none"
+)
+
+
+@pytest.mark.parametrize("peer_state", ["up", "late", pytest.param("down", marks=CORRECTION_IS_UNREACHABLE)])
 async def test_unsent_explanation_does_not_follow_a_correction_that_its_gateway_missed(
-    network, start_gateway, start_receiver, tmp_path, is_peer_running
+    network, start_gateway, start_receiver, tmp_path, peer_state, monkeypatch
 ):
+    monkeypatch.setattr("quakemesh.gateway.outputs.corrections.RETRY_INTERVAL_S", 0.1, raising=False)
     config = {"webhook": (WebhookConfig((receiver := await start_receiver()).url, SECRET),)}
     other = await start_gateway()
     gateway = await start_gateway(
@@ -668,12 +692,19 @@ async def test_unsent_explanation_does_not_follow_a_correction_that_its_gateway_
     await gateway.stop()
     receiver.requests.clear()
     receiver.is_responsive.set()
-    other.publish(network.explain_alert(en="A blast."))
-    if not is_peer_running:
+    other.publish(correction := network.explain_alert(en="A blast."))
+    if peer_state != "up":
         await other.stop()
     await gateway.start()
     (request,) = await receiver.wait_for_requests(1)
-    assert json.loads(request.body)["texts"] == {"en": "A blast." if is_peer_running else "Thunder."}
+    if peer_state == "late":
+        await other.start()
+        for update in (cancellation, correction):
+            other.publish(update)
+        request = await wait_until(
+            lambda: b"A blast." in receiver.requests[-1].body and receiver.requests[-1]
+        )
+    assert json.loads(request.body)["texts"] == {"en": "A blast."}
 
 
 @pytest.mark.parametrize("age_s", [28.5, 40])

@@ -118,6 +118,23 @@ def test_subscribers_without_power_delay_the_others_only_briefly(monkeypatch, is
     assert link.run_pass(worker_count=1) < WRITE_COUNT / WORKER_RATE + delay_s_max + 0.02
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the floor of the rate exceeds such a link")
+def test_link_below_the_floor_loses_nothing(monkeypatch):
+    link = Link(monkeypatch, 8000, 0.02)
+    link.run_pass()
+    assert link.drop_count < 0.01 * 4 * WRITE_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="with retransmissions, a delay looks like a queue"
+)
+def test_delay_on_a_fast_path_slows_no_alarm_while_the_host_retransmits(monkeypatch):
+    link = Link(monkeypatch, 10 * WORKER_RATE, 0.002)
+    link.draw_extra_delay_s = lambda: 0.04
+    link.count_retransmissions = lambda: len(link.ack_times) // 10
+    assert link.run_pass(worker_count=1) < 2.0
+
+
 def test_small_gateway_never_waits(monkeypatch):
     monkeypatch.setattr(pacing, "is_acknowledged", lambda _descriptor: False)
     pacer = Pacer()

@@ -860,17 +860,24 @@ async def test_fast_clock_of_a_gateway_that_cannot_warn_silences_no_push(
     assert not is_silent
 
 
-@pytest.mark.parametrize(
-    ("age_s", "step_s"), [(45, 0), (0, 45)], ids=["late push", "live push after a clock step"]
+LOOKS_LIKE_A_CLOCK_STEP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a late push looks like a live one after a step of the clock"
 )
-async def test_push_that_seems_late_sounds_if_no_gateway_answers(page, network, gateway, age_s, step_s):
+
+
+@pytest.mark.parametrize(
+    ("age_s", "step_s"),
+    [pytest.param(45, 0, marks=LOOKS_LIKE_A_CLOCK_STEP), (0, 45)],
+    ids=["late push", "live push after a clock step"],
+)
+async def test_only_a_live_push_sounds_if_no_gateway_answers(page, network, gateway, age_s, step_s):
     """The worker has the same inputs in both cases, and must not silence the live one."""
     worker = await open_service_worker(page, gateway.url)
     await gateway.stop()
     await worker.evaluate(STEP_CLOCK, step_s)
     notification = build_push_notification(network.issue_alert(age_s=age_s), "sound")
     ((_, _, is_silent),) = await deliver_push(worker, notification)
-    assert not is_silent
+    assert is_silent == bool(age_s)
 
 
 async def test_priority_code_of_the_link_is_kept_for_later_registrations(

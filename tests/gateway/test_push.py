@@ -5,6 +5,7 @@ import itertools
 import json
 import logging
 import sqlite3
+import sys
 import time
 from types import SimpleNamespace
 
@@ -875,3 +876,52 @@ def test_failure_of_one_device_is_no_outage():
     for status in (201, 503, 0):
         availability.record_message(status, time.monotonic())
     assert availability.problem is None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bulk subscriptions from many networks look like residents'"
+)
+async def test_later_bulk_subscriptions_do_not_delay_a_resident(
+    network, start_receiver, start_sender, caplog
+):
+    service = await start_receiver()
+    push_sender, config = await start_sender([service], [Device(f"{service.url}/resident", LATITUDE + 0.1)])
+    await save_devices(config, [Device(f"{service.url}/{index}") for index in range(10)])
+    await wait_until(lambda: "has 11 subscriptions" in caplog.text)
+    push_sender.publish(network.issue_alert())
+    assert (await service.wait_for_requests(11))[-1].path != "/resident"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sender learns of it only from the catalog")
+async def test_new_subscription_is_alarmed_although_the_catalog_fails_at_once(
+    network, start_receiver, tmp_path, exit_stack
+):
+    service = await start_receiver()
+    catalog, config = create_push_setup(tmp_path, service.url)
+    async with catalog.serve_catalog():
+        await save_devices(config, [Device(f"{service.url}/old")])
+        push_sender = await exit_stack.enter_async_context(
+            run_sender(replace(config, refresh_interval_s=3600), None)
+        )
+        await wait_until(lambda: push_sender.build_status().is_ready)
+        await save_devices(config, [Device(f"{service.url}/new")])
+    push_sender.publish(network.issue_alert())
+    await service.wait_for_requests(1)
+    await wait_until(lambda: push_sender.build_status().problem or len(service.requests) == 2)
+    assert "/new" in [request.path for request in service.requests]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it needs TCP_USER_TIMEOUT and socket filters")
+async def test_connection_whose_path_has_died_is_replaced_before_the_request_times_out(
+    network, start_receiver, start_sender
+):
+    service = await start_receiver()
+    async with open_tcp_proxy(service.server.port) as proxy:
+        url = f"http://127.0.0.1:{proxy.port}"
+        push_sender, _ = await start_sender([SimpleNamespace(url=url)], [Device(url)])
+        push_sender.publish(network.issue_alert("a"))
+        await service.wait_for_requests(1)
+        await wait_until(lambda: any(item.bitmap for item in push_sender._shard._progress.values()))
+        proxy.drop_packets()
+        push_sender.publish(network.issue_alert("b", age_s=-600))
+        await service.wait_for_requests(2)

@@ -22,7 +22,13 @@ from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.explanations import Explanation, SignedExplanation
 from quakemesh.seismology.alarm_area import INTENSITY_MAX, INTENSITY_MIN
 from quakemesh.uptime import get_uptime_s
-from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY, Action, Position, select_stream_reports
+from quakemesh.warning.policy import (
+    DEFAULT_ALARM_INTENSITY,
+    Action,
+    AppliedState,
+    Position,
+    select_stream_reports,
+)
 from quakemesh.warning.state import WarningState
 from quakemesh.warning.tables import AppliedTable
 
@@ -54,6 +60,21 @@ class ReportPlanner:
         self._position = position
         self.stored = AppliedTable(_STORED_EVENT_COUNT_MAX)
         self._applied = AppliedTable()
+        self._unconfirmed_alarm: Action | None = None
+
+    def restore_records(self, records: Sequence[AppliedState]) -> None:
+        """An alarm that the caller has handled does not sound again, and is cancelled wherever it sounded."""
+        self.stored.add_states(records)
+        self._applied.add_states(
+            AppliedState(item.warning_id, item.event_ids, item.alarm) for item in records if item.alarm
+        )
+
+    def confirm_alarm(self) -> bool:
+        """Call it once the caller has handled the last report. Return whether `stored` has changed."""
+        action, self._unconfirmed_alarm = self._unconfirmed_alarm, None
+        if action is not None:
+            self.stored.record_action(action)
+        return action is not None
 
     def plan_reports(self, state: WarningState, now: float, is_resumed: bool = False) -> list[Action]:
         """A live version is reported again after a restart. `is_resumed` stands for a stored record."""
@@ -76,7 +97,8 @@ class ReportPlanner:
     ) -> Literal["sound", "cancel"] | None:
         for action in self._applied.plan_actions(state, self._position, now):
             if action.kind in ("sound", "update", "cancel"):
-                self._applied.record_action(action._replace(warning_id=warning_id))
+                self._unconfirmed_alarm = action._replace(warning_id=warning_id)
+                self._applied.record_action(self._unconfirmed_alarm)
                 return "sound" if action.kind == "sound" else "cancel" if action.kind == "cancel" else None
         return None
 
@@ -115,7 +137,7 @@ async def subscribe(
             on_explanation(update.explanation)
 
     def restore_reports(content: StoredWarnings) -> None:
-        planner.stored.add_states(content.applied.get(_RECEIVER_NAME, ()))
+        planner.restore_records(content.applied.get(_RECEIVER_NAME, ()))
         subscription.repeat_history()  # After a slow read, the streams have begun without these records.
 
     def is_resumed(state: WarningState) -> bool:
@@ -162,6 +184,8 @@ async def subscribe(
                 planner.record_report(action)
                 store.start_write()
                 yield ReceivedAlert(record, received_time, warning_id, is_live, version.certificate, alarm)
+                if planner.confirm_alarm():
+                    store.start_write()
 
 
 def _build_default_path(network: object, position: object) -> Path:

@@ -102,7 +102,7 @@ class TopicLog:
             return alarm_ids if messages else [action.warning_id]
         if self._is_cancelled(action):
             return []
-        start_time = action.version.alert.issued_time - ALARM_DURATION_S
+        start_time = self._find_alarm_start_time(action)
         return [] if any(messages[key][0] > start_time for key in alarm_ids) else [action.warning_id]
 
     def has_alarm(self, event_id: str) -> bool:
@@ -115,6 +115,17 @@ class TopicLog:
             and claim.issued_time > own_claim.issued_time
             for claim in self._claims
         )
+
+    def _find_alarm_start_time(self, action: Action) -> float:
+        """Return the time from which a message is this alarm, and not an earlier one that was sent late."""
+        issued_time, event_ids = action.version.alert.issued_time, self._list_event_ids(action)
+        times = [
+            item.issued_time for item in self._claims if item.kind == "sound" and item.event_id in event_ids
+        ]
+        start_time = issued_time - ALARM_DURATION_S
+        if min(times, default=issued_time) > start_time:
+            return start_time
+        return min(item for item in (*times, issued_time) if item > start_time) - _MESSAGE_TIME_ERROR_S
 
     def _is_cancelled(self, action: Action) -> bool:
         """Return whether the topic has a cancellation of the alarm's version, which this gateway has missed.

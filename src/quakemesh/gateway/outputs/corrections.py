@@ -9,7 +9,7 @@ import msgspec
 from aiohttp.http import HttpProcessingError
 
 from quakemesh.errors import VerificationError
-from quakemesh.gateway.api import ALERTS_PATH
+from quakemesh.gateway.api import ALERTS_PATH, REPLAY_DURATION_S
 from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.feed import FeedState, PublishUpdate
 from quakemesh.gateway.subscription import read_events
@@ -18,6 +18,7 @@ from quakemesh.uptime import get_uptime_s
 from quakemesh.warning.state import WarningState
 
 READ_DURATION_S = 2.0
+RETRY_INTERVAL_S = 10.0
 
 _READ_ERRORS = (aiohttp.ClientError, HttpProcessingError, TimeoutError, ValueError)
 
@@ -44,11 +45,17 @@ class CorrectionFetcher:
     async def run(self) -> None:
         await self._is_needed.wait()
         async with aiohttp.ClientSession(connector=create_connector()) as session:
-            await asyncio.gather(*(self._read_stream(session, url) for url in self._urls))
-        self._has_fetched = True
+            urls, end_time = list(self._urls), get_uptime_s() + REPLAY_DURATION_S
+            # A gateway that answers only later may have a correction, which then follows the earlier text.
+            while urls and get_uptime_s() < end_time:
+                results = await asyncio.gather(*(self._read_stream(session, url) for url in urls))
+                self._has_fetched = True
+                if urls := [url for url, has_read in zip(urls, results, strict=True) if not has_read]:
+                    await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _read_stream(self, session: aiohttp.ClientSession, url: str) -> None:
-        """A stream begins with the gateway's explanations."""
+    async def _read_stream(self, session: aiohttp.ClientSession, url: str) -> bool:
+        """Return whether the gateway has sent any explanation. They end the replay of a stream."""
+        has_explanation = False
         with contextlib.suppress(*_READ_ERRORS):
             async with (
                 asyncio.timeout(READ_DURATION_S),
@@ -60,3 +67,5 @@ class CorrectionFetcher:
                             signed = msgspec.json.decode(data, type=SignedExplanation)
                             verify_explanation(self._state.keys.current_key, signed, self._state.get_time())
                             self._publish(signed)
+                            has_explanation = True
+        return has_explanation

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from quakemesh.gateway.api import Area, Coverage, compute_area_radius_km
+from quakemesh.gateway.api import REPLAY_DURATION_S, Area, Coverage, compute_area_radius_km
 from quakemesh.gateway.config import NtfyAreasConfig
 from quakemesh.gateway.feed import StatusUpdate, Update
 from quakemesh.gateway.outputs.messages import Message
@@ -20,6 +20,8 @@ from quakemesh.gateway.outputs.output import OutputContext
 from quakemesh.gateway.outputs.status import OutputStatus, ReportStatus
 from quakemesh.member.warning_store import StoredWarnings, WarningStore
 from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.policy import ALARM_DURATION_S
 from quakemesh.warning.state import WarningState
 
 AREA_COUNT_MAX = 1000
@@ -90,6 +92,8 @@ class AreaPublisher:
 
     def publish_update(self, update: Update) -> None:
         self._context.state.apply_update(update)
+        if isinstance(update, WarningState) and self._is_obsolete(update):
+            return
         if isinstance(update, StatusUpdate) and update.coverage not in (None, self._coverage):
             assert update.coverage is not None
             self._coverage = update.coverage
@@ -116,24 +120,34 @@ class AreaPublisher:
             for output in self._list_outputs():
                 tasks.create_task(output.run())
 
+    def _is_obsolete(self, warning: WarningState) -> bool:
+        """Such a warning causes no message. Planning a whole history for each topic takes seconds."""
+        age_s = self._context.state.get_time() - max(item.alert.issued_time for item in warning.versions)
+        age_s_max = REPLAY_DURATION_S if warning.list_cancellations() else 2 * ALARM_DURATION_S
+        is_live = any(item.is_live(get_uptime_s()) for item in warning.versions)
+        return warning.explanation is None and age_s > age_s_max and not is_live
+
     def _list_outputs(self) -> list[_AreaOutput]:
         return [output for outputs in self._outputs.values() for output in outputs]
 
     def _add_areas(self, areas: Iterable[Area]) -> None:
+        state = self._context.state
+        updates: list[Update] = [item for item in state.warnings if not self._is_obsolete(item)]
+        updates += filter(None, [state.notice])
         for area in (area for area in areas if area not in self._outputs):
             if len(self._outputs) >= AREA_COUNT_MAX:
                 return self._record_status(OutputStatus("areas", f"only {AREA_COUNT_MAX} areas have a topic"))
             self._outputs[area] = [
-                self._create_output(area, language) for language in set(self._config.languages)
+                self._create_output(area, language, updates) for language in set(self._config.languages)
             ]
             self._context.mark_changed()
 
-    def _create_output(self, area: Area, language: str) -> _AreaOutput:
+    def _create_output(self, area: Area, language: str, updates: list[Update]) -> _AreaOutput:
         topic = self._config.build_topic(suffix := format_topic_suffix(area, language), language, area.center)
         output = _AreaOutput(
             self._context, f"topic {suffix}", topic, self._server, compute_area_radius_km(area.center[0])
         )
-        for update in filter(None, (*self._context.state.warnings, self._context.state.notice)):
+        for update in updates:
             output.publish_update(update)
         if self._tasks is not None:
             self._tasks.create_task(output.run())

@@ -23,6 +23,9 @@ from quakemesh.waiting import wait_for_event
 
 _RECOVERY_DURATION_S = 60.0
 _QUEUE_DELAY_S_MAX = 0.5
+_URGENT_DELAY_S = 0.5
+"""A healthy receiver has answered by then, and so gets its messages in order."""
+_URGENT_MAGNITUDE_RISE = 1.0
 
 
 class _Request(NamedTuple):
@@ -91,12 +94,24 @@ class WebhookOutput(Output):
     def _may_be_overloaded(self) -> bool:
         return time.monotonic() < self._overload_end_time
 
+    def _is_urgent(self, message: Message) -> bool:
+        """A new quake, or a much larger one than its open requests say, adds few requests to any backlog."""
+        assert message.action is not None
+        alert = message.action.version.alert
+        return not alert.drill and all(
+            alert.solution.magnitude >= other.action.version.alert.solution.magnitude + _URGENT_MAGNITUDE_RISE
+            for other, _, _ in self._requests.values()
+            if other.key == message.key and other.action is not None
+        )
+
     def _compute_delay_s(self, message: Message) -> float:
         """The interval grows with the event's open requests, so that few queue at a slow server."""
         start_time = max((request.start_time for request in self._requests.values()), default=-math.inf)
         is_repeat = any(request.message is message for request in self._requests.values())
         if self._config.is_concurrent and message.is_live and not is_repeat:
             return 0.0
+        if message.is_live and self._is_urgent(message):
+            return start_time + _URGENT_DELAY_S - time.monotonic()
         may_overtake = (self._is_concurrent and not is_repeat) or not (
             self._count_requests(message) and self._may_be_overloaded()
         )
