@@ -280,9 +280,9 @@ def select_online_contacts(connection: sa.Connection, time: float) -> dict[int, 
     if outage is not None and time_ms < outage.end_time_ms + interval_ms:
         time_ms = min(time_ms, outage.start_time_ms)
     statement = sa.select(nodes.c.node_index, nodes.c.contact_time_ms)
-    return dict(
-        connection.execute(statement.where(nodes.c.contact_time_ms > max(0, time_ms - interval_ms))).all()
-    )
+    statement = statement.where(nodes.c.contact_time_ms > max(0, time_ms - interval_ms))
+    with connection.execute(statement) as result:
+        return dict(result.cursor.fetchall())  # SQLAlchemy's rows would take four times as long.
 
 
 def select_node_statuses(

@@ -67,6 +67,12 @@ async def test_report_of_a_restarted_associator_adds_to_its_earlier_one(network)
     assert [(cell["intensity"], cell["site_count"]) for cell in cells] == [(round_intensity(4.0), 4)] * 3
 
 
+async def test_site_that_fails_after_its_s_wave_is_silent_and_stays_measured(network):
+    await send_report(network, [(index, 4.0, 7, OVERDUE) for index in MIDDLE])
+    cell = await fetch_middle_cell(network)
+    assert (cell["site_count"], cell["silent_count"]) == (4, 4)
+
+
 @pytest.mark.parametrize("p_wave_rows", [[], [(index, 0.3, 2, OVERDUE) for index in MIDDLE]])
 async def test_later_weak_pick_is_no_measurement(network, p_wave_rows):
     later_rows = [(index, 0.03, 60, 66, ENDED) for index in MIDDLE]

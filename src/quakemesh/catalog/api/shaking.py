@@ -97,7 +97,7 @@ class ShakingService:
         return web.Response(body=body, content_type="application/zip", headers=_PRIVATE_HEADERS)
 
     async def _build_public_map(self, event: Event) -> dict[str, Any]:
-        areas = await asyncio.to_thread(summarize_public_areas, await self._select_sites(event))
+        areas = await asyncio.to_thread(summarize_public_areas, await self._select_sites(event, False))
         is_recent = time.time() < event.solution.origin_time + _UPLOAD_DURATION_S_MAX
         is_expected = bool(areas) or (
             is_recent and await asyncio.to_thread(_can_fill_an_area, self._catalog.roster)
@@ -111,15 +111,17 @@ class ShakingService:
 
     async def _fetch_rescue_map(self, event: Event) -> RescueMap:
         async def build_map() -> RescueMap:
-            sites, path = await self._select_sites(event), self._catalog.config.facilities_file
+            sites, path = await self._select_sites(event, True), self._catalog.config.facilities_file
             return await asyncio.to_thread(build_rescue_map, self._catalog.roster, event, sites, path)
 
         if event.alert.drill:
             raise web.HTTPNotFound(text=f"event {event.event_id} is a drill, which has no shaking")
         return await self._rescue_maps.fetch_result(event.event_id, build_map)
 
-    async def _select_sites(self, event: Event) -> SitePeaks:
-        return await self._catalog.read(select_site_peaks, self._catalog.roster, event, time.time())
+    async def _select_sites(self, event: Event, reads_contacts: bool) -> SitePeaks:
+        return await self._catalog.read(
+            select_site_peaks, self._catalog.roster, event, time.time(), reads_contacts
+        )
 
 
 @functools.lru_cache(maxsize=1)

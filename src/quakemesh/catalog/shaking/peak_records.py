@@ -25,7 +25,7 @@ from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S
 from quakemesh.seismology.types import Observation
 
 PEAK_RECORD = np.dtype(
-    [("node_index", int), ("peak", float), ("start_time", float), ("end_time", float), ("state", "u1")]
+    [("node_index", int), ("peak", float), ("start_time", float), ("end_time", float), ("state", int)]
 )
 PeakRecords = NDArray[Any]
 """An array of `PEAK_RECORD`."""
@@ -56,17 +56,17 @@ def convert_updates(updates: Iterable[Observation]) -> PeakRecords:
 
 def merge_records(parts: Iterable[PeakRecords]) -> PeakRecords:
     """Join each node's overlapping records. The result is sorted by node and time, for any order of input."""
-    records = np.concatenate([np.zeros(0, PEAK_RECORD), *parts])
+    records = np.frombuffer(b"".join(part.tobytes() for part in parts), PEAK_RECORD)
     if not len(records):
         return records
-    records = records[np.lexsort((records["start_time"], records["node_index"]))]
-    # Complex numbers are ordered by their real part first, so this maximum restarts at each node.
+    # Complex numbers are ordered by their real part first, so the sort and the maximum go node by node.
+    records = records.take(np.argsort(records["node_index"] + 1j * records["start_time"], kind="stable"))
     latest = np.maximum.accumulate(records["node_index"] + 1j * records["end_time"])[:-1]
     is_first = np.r_[
         True, latest < records["node_index"][1:] + 1j * (records["start_time"][1:] - _ROUNDING_S)
     ]
     starts = np.flatnonzero(is_first)
-    merged: PeakRecords = records[starts]
+    merged: PeakRecords = records.take(starts)
     for name in ("peak", "end_time"):
         merged[name] = np.maximum.reduceat(records[name], starts)
     is_current = records["end_time"] > merged["end_time"][np.cumsum(is_first) - 1] - _ROUNDING_S
@@ -77,9 +77,9 @@ def merge_records(parts: Iterable[PeakRecords]) -> PeakRecords:
 def combine_reports(reports: Sequence[PeakReport]) -> PeakReport:
     """Return what `reports` of one sender and event say together."""
     records = merge_records(map(unpack_records, reports))
-    records = records[np.lexsort((-records["peak"], records["node_index"]))]
+    records = records.take(np.argsort(records["node_index"] - 1j * records["peak"], kind="stable"))
     ranks = np.arange(len(records)) - np.searchsorted(records["node_index"], records["node_index"])
-    records = records[ranks < NODE_ROW_COUNT_MAX][:ROW_COUNT_MAX]
+    records = records.compress(ranks < NODE_ROW_COUNT_MAX)[:ROW_COUNT_MAX]
     for name in ("start_time", "end_time"):
         records[name] = np.clip(records[name] - reports[0].start_time, -_OFFSET_S_MAX, _OFFSET_S_MAX)
     time = max(report.time for report in reports)
@@ -91,11 +91,14 @@ def store_peak_reports(connection: sa.Connection, reports: Iterable[tuple[int, P
     groups: defaultdict[tuple[str, int], list[PeakReport]] = defaultdict(list)
     for sender, report in reports:
         groups[report.event_id, sender].append(report)
-    rows = []
-    for (event_id, sender), group in groups.items():
-        statement = sa.select(peak_reports.c.report).filter_by(event_id=event_id, node_index=sender)
-        combined = combine_reports([*map(_decode_report, connection.scalars(statement)), *group])
-        rows.append((event_id, sender, msgspec.msgpack.encode(combined)))
+    for event_id in {event_id for event_id, _ in groups}:
+        senders = [sender for key, sender in groups if key == event_id]
+        statement = (
+            sa.select(peak_reports).filter_by(event_id=event_id).where(peak_reports.c.node_index.in_(senders))
+        )
+        for row in connection.execute(statement):
+            groups[event_id, row.node_index].insert(0, _decode_report(row.report))
+    rows = [(*key, msgspec.msgpack.encode(combine_reports(group))) for key, group in groups.items()]
     insert_rows(connection, peak_reports, peak_reports.c.keys(), rows, replace=True)
 
 

@@ -84,12 +84,17 @@ class NodeUploads:
     """Returns the last update of each pick between two times, for the given node indexes."""
 
 
-def select_site_peaks(connection: sa.Connection, roster: Roster, event: Event, now: float) -> SitePeaks:
-    """A node that has moved counts where it was during `event`. A quarantine applies to earlier peaks too."""
+def select_site_peaks(
+    connection: sa.Connection, roster: Roster, event: Event, now: float, reads_contacts: bool = True
+) -> SitePeaks:
+    """A node that has moved counts where it was during `event`. A quarantine applies to earlier peaks too.
+
+    Without `reads_contacts`, which doubles the time in a city, only the peaks are valid.
+    """
     event_roster, origin_time = select_event_roster(connection, event, roster), event.solution.origin_time
     stations, event_ids = merge_stations(event_roster, roster), (event.event_id, *event.linked_event_ids)
     uploads = NodeUploads(
-        select_online_contacts(connection, origin_time),
+        select_online_contacts(connection, origin_time) if reads_contacts else {},
         np.array(select_interval_peaks(connection, event), PEAK_RECORD),
         partial(select_last_updates, connection),
     )
@@ -125,15 +130,15 @@ class _NodeRecords:
         nodes = records["node_index"]
         has_ended = records["state"] == PeakState.ENDED
         end_times_min = np.where(has_ended, self.s_times[nodes] + _S_TIME_ERROR_S, self._peak_times[nodes])
-        return np.asarray(self._has_onset(records) & (records["end_time"] > end_times_min))
+        return np.asarray(self.has_onset(records) & (records["end_time"] > end_times_min))
 
     def judge_updates(self, records: PeakRecords) -> tuple[FloatArray, BoolArray, BoolArray]:
         """Return when each node's updates of the quake stopped, whether early, and whether they measured it.
 
         `records` are a result of `merge_records`.
         """
-        records = records[self._has_onset(records)]
-        records = records[np.diff(records["node_index"], append=-1) != 0]  # Each node's last one.
+        records = records.compress(self.has_onset(records))
+        records = records.compress(np.diff(records["node_index"], append=-1) != 0)  # Each node's last one.
         nodes, has_s_wave = records["node_index"], self.covers_s_wave(records)
         end_times = np.full(len(self.s_times), -np.inf)
         end_times[nodes] = records["end_time"]
@@ -144,7 +149,7 @@ class _NodeRecords:
         may_stop = (records["state"] == PeakState.ENDED) | (records["peak"] < _WEAK_PEAK_M_S2_MAX)
         is_lost, is_measured = np.zeros((2, len(end_times)), bool)
         is_lost[nodes] = is_overdue & ~(has_s_wave & may_stop)
-        is_measured[nodes] = has_s_wave & ~is_lost[nodes]
+        is_measured[nodes] = has_s_wave
         return end_times, is_lost, is_measured
 
     def compute_due_times(self, end_times: FloatArray) -> FloatArray:
@@ -157,7 +162,7 @@ class _NodeRecords:
         np.maximum.at(peaks, nodes, records["peak"] * np.where(is_p_wave, self._s_ratios[nodes], 1.0))
         return peaks
 
-    def _has_onset(self, records: PeakRecords) -> BoolArray:
+    def has_onset(self, records: PeakRecords) -> BoolArray:
         return np.asarray(records["start_time"] <= self.onset_times_max[records["node_index"]])
 
 
@@ -180,19 +185,20 @@ def merge_reports(
     if missing := np.flatnonzero(~(is_measured | is_recorded) & (districts >= 0)).tolist():
         interval = solution.origin_time - _ONSET_ERROR_S, float(nodes.onset_times_max[missing].max())
         stored = convert_updates(uploads.select_updates(*interval, missing))
-        stored = stored[stored["start_time"] <= nodes.onset_times_max[stored["node_index"]]]
-        records = merge_records([records, stored])
-        end_times, is_lost, is_measured = nodes.judge_updates(records)
+        stored = stored.compress(nodes.has_onset(stored))
+        if len(stored):
+            records = merge_records([records, stored])
+            end_times, is_lost, is_measured = nodes.judge_updates(records)
     is_measured |= is_recorded
-    peaks = nodes.compute_peaks(np.concatenate([records, recordings]), is_measured)
+    peaks = np.maximum(
+        nodes.compute_peaks(records, is_measured), nodes.compute_peaks(recordings, is_measured)
+    )
     complete = measuring[measuring["state"] == PeakState.ENDED]
     peaks[complete["node_index"]] = complete["peak"]
 
-    heard_times = np.full(count, -np.inf)
-    contacts = np.array([item for item in uploads.contact_times_ms.items() if item[0] < count], int).reshape(
-        -1, 2
-    )
-    heard_times[contacts[:, 0]] = contacts[:, 1] / 1000
+    heard_times, contacts = np.full(count, -np.inf), uploads.contact_times_ms
+    indexes, times_ms = np.fromiter(contacts, int), np.fromiter(contacts.values(), float)
+    heard_times[indexes[indexes < count]] = times_ms[indexes < count] / 1000
     was_online = np.isfinite(heard_times) & (districts >= 0)
     np.maximum.at(heard_times, records["node_index"], records["start_time"])
     heard_times[recordings["node_index"]] = np.inf
@@ -224,14 +230,15 @@ def _read_reports(
     districts: IndexArray, reports: Sequence[tuple[int, PeakReport]], now: float
 ) -> tuple[PeakRecords, FloatArray]:
     """Return the merged records, and the time of the last report on each node's district."""
-    parts, report_times = [], np.full(len(districts), -np.inf)
+    parts, district_times = [], np.full(districts.max(initial=0) + 2, -np.inf)  # The last is for district -1.
     for sender, report in reports:
-        if sender < len(districts) and districts[sender] >= 0:
-            is_member, records = districts == districts[sender], unpack_records(report)
-            records = records[records["node_index"] < len(districts)]
-            parts.append(records[is_member[records["node_index"]]])
-            report_times[is_member] = np.maximum(report_times[is_member], min(now, report.time))
-    return merge_records(parts), report_times
+        if sender < len(districts) and (district := districts[sender]) >= 0:
+            nodes = (records := unpack_records(report))["node_index"]
+            parts.append(
+                records.compress((nodes < len(districts)) & (districts.take(nodes, mode="clip") == district))
+            )
+            district_times[district] = max(district_times[district], min(now, report.time))
+    return merge_records(parts), district_times[districts]
 
 
 def _list_districts(roster: Roster, node_count: int) -> IndexArray:
