@@ -1,10 +1,12 @@
 import asyncio
+import contextlib
 import copy
 import dataclasses
 import random
 
 from msgspec.structs import replace
 
+from quakemesh.catalog.database import DATABASE_ERRORS, open_database
 from quakemesh.http.client import send_request
 from support.catalog.network import Network
 from support.catalog.postgresql import start_server
@@ -58,3 +60,18 @@ async def test_process_that_missed_an_upload_answers_with_the_current_cursor(tmp
         expected_cursor = (await second.upload_records(0)).cursor
         _, receipt = await first.post_upload(first_upload)
     assert (receipt.is_stale, receipt.cursor) == (True, expected_cursor)
+
+
+async def test_catalog_leaves_a_primary_that_has_become_read_only(tmp_path):
+    with start_server() as primary, start_server() as successor:
+        database_url = f"postgresql://postgres@/postgres?host={primary.address}&host={successor.address}"
+
+        def select_address():
+            with contextlib.suppress(*DATABASE_ERRORS):
+                return database.read(lambda connection: connection.connection.driver_connection.info.port)
+
+        with open_database(Network(tmp_path, database_url=database_url).config) as database:
+            old_port = select_address()
+            primary.execute_sql("ALTER SYSTEM SET default_transaction_read_only = on")
+            primary.execute_sql("SELECT pg_reload_conf()")
+            await wait_until(lambda: select_address() not in (None, old_port))

@@ -137,3 +137,16 @@ async def test_faulty_disk_of_the_copies_does_not_stop_the_nodes_own_uploads(tmp
             await wait_until(network.fetch_pick_keys)
     assert (read_batch.call_count == 1) == (fault == "hung")
     is_released.set()
+
+
+def test_copies_that_are_delivered_late_stay_for_seven_further_days(tmp_path):
+    network, files = Network(tmp_path), PickCopyFiles(tmp_path)
+    files.append_picks([late_pick := network.build_pick(1)], 1 * DAY_S)
+    drain_files(files)  # On day 10.
+    for day, is_kept in ((10, True), (17, True), (18, False)):
+        PickCopyFiles(tmp_path).append_picks([network.build_pick(2)], day * DAY_S)
+        copy = PickCopyFiles(
+            shutil.copytree(tmp_path / "pick-copies", tmp_path / f"{day}/pick-copies").parent
+        )
+        copy.mark_all_pending()
+        assert (late_pick in drain_files(copy)) == is_kept

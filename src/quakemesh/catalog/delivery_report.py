@@ -52,7 +52,10 @@ class ChannelReport(msgspec.Struct, frozen=True):
     missed_count: int
     unknown_count: int | None
     """The sirens in the alarm area that have not reported. For residents, that number is not known."""
-    before_s_wave_count: int
+    timed_count: int
+    """Of those that sounded, the ones whose time and area are known, and not withheld."""
+    before_s_wave_count: int | None
+    """Of `timed_count`. None if alarms sounded, and none is timed."""
     delay_s: dict[str, float] | None
     """From the event's first alert to the alarms that sounded."""
     warning_s: dict[str, float] | None
@@ -204,7 +207,10 @@ def _summarize_samples(
         counts["silent"],
         counts["missed"],
         counts["unknown"] if samples[0].channel == "siren" else None,
-        sum(weight for warning_s, weight in warnings if warning_s > 0),
+        sum(weight for _, weight in warnings),
+        sum(weight for warning_s, weight in warnings if warning_s > 0)
+        if warnings or not counts["sounded"]
+        else None,
         _compute_percentiles([(sample.time - first_time, sample.weight) for sample in sounded], (50, 90, 99)),
         _compute_percentiles(warnings, (50, 10, 1)),
     )

@@ -1,5 +1,8 @@
 """Stores certificates and epoch changes, links the IDs of one quake, and queries events."""
 
+import itertools
+import math
+import re
 import time
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
@@ -16,8 +19,14 @@ from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.events import Event, choose_surviving_id
 from quakemesh.catalog.schema import certificates, event_ids, events
 from quakemesh.protocol.alerts import Alert, Certificate, EpochChange
+from quakemesh.seismology.tracking.solutions import get_onset
+from quakemesh.seismology.types import Solution
 
 EVENT_PAGE_SIZE_MAX = 10_000
+
+_BACKLOG_ID = re.compile(r"backlog([0-9a-f]{9})")
+_BACKLOG_IDS_PER_S = 10
+_ONSET_DELAY_S_MAX, _ONSET_ERROR_S_MAX = 120.0, 5.0
 
 _EVENT_DECODER = msgspec.msgpack.Decoder(Event)
 
@@ -79,9 +88,36 @@ def _convert_minimum(name: RangeColumn, minimum: float) -> float:
 
 
 def find_event(connection: sa.Connection, event_id: str) -> Event | None:
-    """Return the surviving event of the quake that `event_id` names."""
+    """Return the surviving event of the quake that `event_id` names.
+
+    A backlog ID that a restore has lost names the quake with the nearest onset.
+    """
     statement = sa.select(events.c.state).join(event_ids, event_ids.c.surviving_id == events.c.event_id)
-    return next(iter(_decode_events(connection, statement.where(event_ids.c.event_id == event_id))), None)
+    event = next(iter(_decode_events(connection, statement.where(event_ids.c.event_id == event_id))), None)
+    if event is not None or not (match := _BACKLOG_ID.fullmatch(event_id)):
+        return event
+    onset_time = int(match[1], 16) / _BACKLOG_IDS_PER_S
+    ranges: dict[RangeColumn, tuple[float, float]] = {
+        "origin_time": (onset_time - _ONSET_DELAY_S_MAX, onset_time + _ONSET_ERROR_S_MAX)
+    }
+    candidates = select_events(connection, EventQuery(ranges, include_drills=False, include_provisional=True))
+    errors_s = [abs(get_onset(item.solution).time - onset_time) for item in candidates]
+    return (
+        candidates[errors_s.index(min(errors_s))]
+        if min(errors_s, default=math.inf) <= _ONSET_ERROR_S_MAX
+        else None
+    )
+
+
+def allocate_backlog_id(connection: sa.Connection, solution: Solution) -> str:
+    """Return the first unused ID from that of the onset time on, so that a second review gives the same."""
+    numbers = itertools.count(round(get_onset(solution).time * _BACKLOG_IDS_PER_S))
+    keys = (f"backlog{number % 16**9:09x}" for number in numbers)
+    return next(
+        key
+        for key in keys
+        if not connection.scalar(sa.select(sa.exists().where(event_ids.c.event_id == key)))
+    )
 
 
 def select_certificates(connection: sa.Connection, event: Event) -> list[Certificate]:

@@ -15,6 +15,7 @@ from quakemesh.catalog.database import DATABASE_ERRORS
 from quakemesh.catalog.private_channel import require_private_channel
 from quakemesh.catalog.schema import operators
 from quakemesh.errors import InputError
+from quakemesh.http.server import IS_AUTHENTICATED
 
 DIGEST_CHALLENGE = 'Digest realm="FDSN", qop="auth", nonce="0"'
 """FDSN clients know only this scheme. They pass the token as the user name, and any password."""
@@ -55,6 +56,7 @@ async def require_operator(request: web.Request, challenge: str = "Bearer") -> s
             text="expected 'Authorization: Bearer TOKEN' with a token from `quakemesh catalog add-operator`",
         )
     await _record_request(request, name)
+    request[IS_AUTHENTICATED] = True
     return name
 
 

@@ -44,7 +44,12 @@ class _DeadlineConnection(psycopg.Connection[Any]):
     response_timeout_s: float
 
     def wait(self, gen: PQGen[_ResultT], *arguments: Any, **options: Any) -> _ResultT:
-        return super().wait(self._enforce_deadline(gen), *arguments, **options)
+        result = super().wait(self._enforce_deadline(gen), *arguments, **options)
+        # After a switchover, the old primary keeps its connections, and reports this with its next result.
+        if self.pgconn.parameter_status(b"default_transaction_read_only") == b"on":
+            self.close()
+            raise psycopg.OperationalError("the server has become read-only")
+        return result
 
     def _enforce_deadline(self, operation: PQGen[_ResultT]) -> PQGen[_ResultT]:
         """psycopg resumes the generator ten times a second, also if the socket is not ready."""

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from xml.etree.ElementTree import Element, SubElement, tostring
 
 from quakemesh.catalog.events import Event
+from quakemesh.catalog.station_codes import format_station_code
 from quakemesh.formats.timestamps import format_time
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.picks import Pick
@@ -91,7 +92,9 @@ def _add_pick(event: Element, origin: Element, pick: Pick, node_id: str) -> None
     element = SubElement(event, "pick", publicID=f"{_ID_PREFIX}/pick/{name}")
     _add_text(element, "time/value", format_time(pick.arrival_time))
     # A station code has at most 8 characters, which is too few for a node ID.
-    SubElement(element, "waveformID", networkCode=NETWORK_CODE, stationCode=str(pick.node_index))
+    SubElement(
+        element, "waveformID", networkCode=NETWORK_CODE, stationCode=format_station_code(pick.node_index)
+    )
     _add_text(element, "comment/text", f"node_id: {node_id!r}")
     _add_text(element, "phaseHint", "P")
     arrival = SubElement(origin, "arrival", publicID=f"{_ID_PREFIX}/arrival/{name}")

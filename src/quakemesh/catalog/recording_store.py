@@ -1,5 +1,6 @@
 """The nodes' recordings of quakes, and their peak accelerations."""
 
+from collections.abc import Sequence
 from itertools import accumulate
 
 import msgspec
@@ -83,12 +84,15 @@ def select_interval_peaks(
 
 
 def select_byte_counts(
-    connection: sa.Connection, start_time: float, end_time: float
+    connection: sa.Connection, start_time: float, end_time: float, node_indexes: Sequence[int] | None = None
 ) -> dict[tuple[int, str], int]:
     """Return the size of each recording that overlaps the interval, by node index and event ID."""
+    columns = recordings.c
     statement = sa.select(*recordings.primary_key, _BYTE_COUNT).where(
-        recordings.c.end_time > start_time, recordings.c.start_time < end_time, _BYTE_COUNT > 0, _HAS_MEMBER
+        columns.end_time > start_time, columns.start_time < end_time, _BYTE_COUNT > 0
     )
+    is_listed = columns.node_index.in_(sa.bindparam("indexes", node_indexes, literal_execute=True))
+    statement = statement.where(_HAS_MEMBER if node_indexes is None else is_listed)
     return {(row.node_index, row.event_id): row.byte_count for row in connection.execute(statement)}
 
 

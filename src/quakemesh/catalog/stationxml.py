@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Literal
 
 from quakemesh.catalog.quakeml import AGENCY_ID, NETWORK_CODE
+from quakemesh.catalog.station_codes import format_station_code
 from quakemesh.catalog.station_epochs import StationEpoch
 from quakemesh.formats.timestamps import format_time
 
@@ -52,8 +53,9 @@ def _encode_station(epoch: StationEpoch, channel_codes: Sequence[str], level: Le
         for code in channel_codes
         if level != "station"
     )
+    station_code = format_station_code(epoch.node_index)
     return (
-        f'<Station code="{epoch.node_index}" {dates}>{position}<Site><Name>{epoch.node_index}</Name></Site>'
+        f'<Station code="{station_code}" {dates}>{position}<Site><Name>{station_code}</Name></Site>'
         f"{''.join(channels)}</Station>\n"
     )
 
@@ -75,11 +77,12 @@ def _iterate_lines(inventory: Inventory, level: Level) -> Iterator[str]:
             "|SensorDescription|Scale|ScaleFreq|ScaleUnits|SampleRate|StartTime|EndTime"
         )
     for epoch, codes in inventory.items():
-        station = f"{NETWORK_CODE}|{epoch.node_index}"
+        station_code = format_station_code(epoch.node_index)
+        station = f"{NETWORK_CODE}|{station_code}"
         position = f"{epoch.latitude}|{epoch.longitude}|{epoch.elevation_m}"
         dates = f"{_format_date(epoch.start_time)}|{_format_date(epoch.end_time)}"
         if level == "station":
-            yield f"{station}|{position}|{epoch.node_index}|{dates}"
+            yield f"{station}|{position}|{station_code}|{dates}"
         else:
             yield from (
                 f"{station}||{code}|{position}|0|||accelerometer|1|1|m/s**2||{dates}" for code in codes

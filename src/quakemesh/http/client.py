@@ -8,6 +8,8 @@ import urllib.request
 from functools import lru_cache
 from typing import Any
 
+from quakemesh.http.connect import open_connection
+
 _TIMEOUT_S = 15.0
 _REASON_BYTES_MAX = 300
 
@@ -18,7 +20,12 @@ class _BoundHandler(urllib.request.HTTPSHandler, urllib.request.HTTPHandler):
     def do_open(
         self, http_class: Any, req: urllib.request.Request, **options: Any
     ) -> http.client.HTTPResponse:
-        return super().do_open(http_class, req, source_address=self.source_address, **options)
+        def create_connection(*arguments: Any, **keywords: Any) -> Any:
+            connection = http_class(*arguments, **keywords)
+            connection._create_connection = open_connection
+            return connection
+
+        return super().do_open(create_connection, req, source_address=self.source_address, **options)
 
 
 @lru_cache(maxsize=8)

@@ -139,7 +139,14 @@ class _TlsConnection(Connection):
         loop, transport = asyncio.get_running_loop(), None
         with contextlib.suppress(OSError):
             if not self._transport.is_closing():
-                transport = await loop.start_tls(self._transport, self, self._context, server_side=True)
+                # The shutdown begins once the response is buffered, so it lasts as long as the download.
+                transport = await loop.start_tls(
+                    self._transport,
+                    self,
+                    self._context,
+                    server_side=True,
+                    ssl_shutdown_timeout=RESPONSE_TIMEOUT_S,
+                )
         if transport is None or self._transport.is_closing():
             self.abort()
             return

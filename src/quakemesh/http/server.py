@@ -17,6 +17,9 @@ from aiohttp.typedefs import Handler
 
 from quakemesh.http.listener import Connection, HandOver, create_socket_server, serve_connections
 
+IS_AUTHENTICATED = web.RequestKey("is_authenticated", bool)
+"""A handler sets it to exempt its response from the listener's limit on memory."""
+
 _SHUTDOWN_TIMEOUT_S = 1.0
 _HOST_PATTERN = re.compile(r"([\w.~-]+|\[[0-9A-Fa-f:.]+\])(:\d*)?", re.ASCII)
 _HEAD_LINE_BYTES_MAX = 16 * 1024
@@ -117,7 +120,8 @@ async def _limit_connection(request: web.Request, handler: Handler) -> web.Strea
         response = web.Response(status=error.status, body=error.body, headers=error.headers)
     response.force_close()
     # Only members get a large response to a POST, a roster. Their downloads must not abort each other.
-    connection.limit_response(0 if request.method == hdrs.METH_POST else response.content_length or 0)
+    is_trusted = request.method == hdrs.METH_POST or request.get(IS_AUTHENTICATED)
+    connection.limit_response(0 if is_trusted else response.content_length or 0)
     return response
 
 

@@ -17,6 +17,7 @@ STORED_BYTES_MAX = 64 * 2**20
 
 _SUFFIX = ".frames"
 _OFFSETS_FILE_NAME = "delivered.json"
+_DAYS_FILE_NAME = "delivery-days.json"
 _FRAME_BYTES_MAX = 128
 
 
@@ -75,33 +76,42 @@ class PickCopyFiles:
 
     def mark_all_pending(self) -> None:
         self._offsets = {}
+        (self._directory / _DAYS_FILE_NAME).unlink(missing_ok=True)
         with contextlib.suppress(FileNotFoundError):
             (self._directory / _OFFSETS_FILE_NAME).unlink()
             sync_path(self._directory)
 
     def _delete_old_files(self, day: int) -> None:
-        """An undelivered file stays until its space is needed."""
-        offsets, sizes = self._read_offsets(), self._read_sizes()
+        """An undelivered file stays until its space is needed. The first call after a delivery dates it."""
+        offsets, sizes, known_days = (
+            self._read_offsets(),
+            self._read_sizes(),
+            self._read_table(_DAYS_FILE_NAME),
+        )
+        days = {name: known_days.get(name, day) for name, size in sizes.items() if offsets.get(name) == size}
         for name in sorted(sizes):
-            is_expired = name < f"{day - RETENTION_DAYS:06d}" and offsets.get(name) == sizes[name]
+            is_expired = name < f"{day - RETENTION_DAYS:06d}" and days.get(name, day) < day - RETENTION_DAYS
             if is_expired or sum(sizes.values()) > STORED_BYTES_MAX:
                 (self._directory / name).unlink()
                 del sizes[name]
         self._write_offsets({name: offset for name, offset in offsets.items() if name in sizes})
+        days = {name: item for name, item in days.items() if name in sizes}
+        (self._directory / _DAYS_FILE_NAME).write_bytes(msgspec.json.encode(days))
 
     def _read_sizes(self) -> dict[str, int]:
         return {path.name: path.stat().st_size for path in self._directory.glob(f"*{_SUFFIX}")}
 
     def _read_offsets(self) -> dict[str, int]:
         if self._offsets is None:
-            try:
-                content = (self._directory / _OFFSETS_FILE_NAME).read_bytes()
-                offsets = msgspec.json.decode(content, type=dict[str, int])
-            except (OSError, msgspec.DecodeError, UnicodeDecodeError):
-                offsets = {}
-            sizes = self._read_sizes()
+            offsets, sizes = self._read_table(_OFFSETS_FILE_NAME), self._read_sizes()
             self._offsets = {name: item for name, item in offsets.items() if 0 <= item <= sizes.get(name, -1)}
         return self._offsets
+
+    def _read_table(self, file_name: str) -> dict[str, int]:
+        try:
+            return msgspec.json.decode((self._directory / file_name).read_bytes(), type=dict[str, int])
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+            return {}
 
     def _write_offsets(self, offsets: dict[str, int]) -> None:
         self._offsets = offsets

@@ -18,10 +18,18 @@ from quakemesh.errors import VerificationError
 from quakemesh.member.uploader import Uploader
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node.peak_attribution import Arrival, find_peak_interval
-from quakemesh.node.recording_files import RecordingFiles
+from quakemesh.node.recording_files import FILE_COUNT_MAX, RecordingFiles
 from quakemesh.node.recording_journal import JournalEntry
 from quakemesh.node.waveform_buffer import BUFFER_DURATION_S, WaveformBuffer
-from quakemesh.protocol.waveforms import RECORDING_PARTS, RECORDINGS, Recording, Segment, split_recording
+from quakemesh.protocol.waveforms import (
+    EVENT_QUERIES,
+    RECORDING_PARTS,
+    RECORDINGS,
+    EventQuery,
+    Recording,
+    Segment,
+    split_recording,
+)
 from quakemesh.seismology.types import Solution, Station
 from quakemesh.side_jobs import log_exception
 from quakemesh.uptime import get_uptime_s
@@ -38,6 +46,7 @@ UPLOAD_INTERVAL_S_MIN = 30.0
 _RECENT_WARNING_COUNT = 256
 _UNSAVED_COUNT_MAX = 16
 _DISK_TIMEOUT_S = 2.0
+_RETRY_DELAY_S_MAX = 6 * 3600.0
 # The buffer holds a recording's first sample for 75 s after it is due.
 _FINISH_DELAY_S_MAX = 30.0
 
@@ -85,6 +94,8 @@ class WaveformService:
         self._needs_refill = False
         self._uploaded_ids: set[str] = set()
         """Those that the catalog has, and that the disk does not show as delivered yet."""
+        self._refusals: FIFOCache[str, tuple[float, float]] = FIFOCache(FILE_COUNT_MAX)
+        """The uptimes of the first and the latest refusal of each event that the catalog lacked."""
 
     def handle_delivery(self, delivery: Delivery, station: Station) -> None:
         alert = delivery.certificate.alert
@@ -126,6 +137,7 @@ class WaveformService:
         """Mark all recordings as pending on the disk, so that a restart does not forget the request."""
         self._needs_refill = True
         self._uploaded_ids.clear()
+        self._refusals.clear()
         await self._access_files(self._mark_all_pending, "cannot mark the recordings as pending")
 
     async def run_capture(
@@ -168,17 +180,27 @@ class WaveformService:
             await asyncio.sleep(interval_s * random.uniform(0, 2))
             event_ids = await self._access_files(self._list_undelivered_ids, "cannot list the recordings")
             event_ids = (event_ids or set()) | self._unsaved_recordings.keys()
-            if not (candidates := event_ids - self._uploaded_ids) or (must_yield and await must_yield()):
+            candidates = set(filter(self._is_attempt_due, event_ids - self._uploaded_ids))
+            if not candidates or (must_yield and await must_yield()):
                 continue
             # At random, so that one whose event the catalog lacks does not block the others.
             self._uploaded_ids.add(event_id := random.choice(sorted(candidates)))
-            if await _call_and_log(
+            is_stored = await _call_and_log(
                 partial(self._upload_recording, uploader, event_id), "cannot upload a recording"
-            ):
+            )
+            if is_stored is False:
+                now = get_uptime_s()
+                self._refusals[event_id] = self._refusals.get(event_id, (now, now))[0], now
+            if is_stored:
+                self._refusals.pop(event_id, None)
                 await advance_cursor()
                 await self._access_files(partial(self._mark_delivered, event_id), "cannot mark a recording")
             else:
                 self._uploaded_ids.discard(event_id)
+
+    def _is_attempt_due(self, event_id: str) -> bool:
+        first_time, latest_time = self._refusals.get(event_id, (0.0, 0.0))
+        return get_uptime_s() >= latest_time + min(_RETRY_DELAY_S_MAX, (latest_time - first_time) / 2)
 
     async def _resume_recordings(self) -> None:
         journals = await self._access_files(self._files.read_journals, "cannot read the recordings")
@@ -267,6 +289,8 @@ class WaveformService:
             self._uploaded_ids.discard(event_id)
 
     def _upload_recording(self, uploader: Uploader, event_id: str) -> bool:
+        if event_id in self._refusals and not uploader.send_request(EVENT_QUERIES, EventQuery(event_id)):
+            return False
         recording = self._unsaved_recordings.get(event_id) or self._files.read_recording(event_id)
         if recording is None:
             return True

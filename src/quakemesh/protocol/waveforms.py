@@ -124,6 +124,14 @@ RECORDINGS = Endpoint("recording", "/v1/recordings", Recording, bool)
 """The response is false if the catalog does not have the event yet."""
 
 
+class EventQuery(msgspec.Struct, frozen=True):
+    event_id: EventId
+
+
+EVENT_QUERIES = Endpoint("event query", "/v1/event-queries", EventQuery, bool)
+"""The response is whether the catalog has the event ID, and so would take its recording."""
+
+
 class RecordingPart(msgspec.Struct, frozen=True):
     """A slice of an encoded `Recording`, for an uplink that cannot carry it within one request's timeout."""
 

@@ -78,6 +78,7 @@ async def test_receipts_of_linked_ids_are_weighted_and_counted_once(network):
         "silent_count": 7,
         "missed_count": 3,
         "unknown_count": None,
+        "timed_count": 100,
         "before_s_wave_count": 85,
         "delay_s": {"p50": 0.1, "p90": delay_s, "p99": delay_s},
         "warning_s": {"p50": warning_s, "p10": -1.0, "p1": -1.0},
@@ -149,3 +150,12 @@ async def test_receipts_are_bounded_for_each_event(sqlite_network, monkeypatch):
 async def test_invalid_receipt_is_refused_with_its_field(sqlite_network, fields):
     status, text = await post_receipts(sqlite_network, build_receipt(1, 0, **fields))
     assert status == 400 and next(iter(fields)) in text
+
+
+async def test_siren_whose_time_is_withheld_is_not_counted_as_late(sqlite_network):
+    network = sqlite_network
+    time_ms = round(1000 * (await add_event(network)).origin_time) + 1000
+    await upload_siren_health(network, 0, SirenReceipt("a", "sounded", time_ms))
+    for token, expected_counts in ((None, (0, None)), (OPERATOR_TOKEN, (1, 1))):
+        sirens = (await network.fetch_json("/v1/events/a/delivery", token))["channels"]["siren"]
+        assert (sirens["timed_count"], sirens["before_s_wave_count"]) == expected_counts

@@ -1,6 +1,8 @@
 import asyncio
+import dataclasses
 import io
 import time
+from unittest.mock import AsyncMock
 
 import numpy as np
 import obspy
@@ -12,7 +14,8 @@ from obspy.clients.fdsn.header import FDSNException
 
 from quakemesh.catalog.api import dataselect
 from quakemesh.catalog.database import open_database
-from quakemesh.catalog.recording_store import select_byte_counts
+from quakemesh.catalog.recording_store import insert_recording, select_byte_counts
+from quakemesh.http.client import send_request
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node import waveform_service
 from quakemesh.node.recording_files import RecordingFiles
@@ -215,3 +218,61 @@ async def test_public_map_keeps_a_peak_where_it_was_measured_and_omits_a_quarant
     await network.publish_roster()
     (area,) = (await network.fetch_json("/v1/events/e1/shaking"))["areas"]
     assert (area["site_count"], area["intensity"]) == (3, round(float(compute_intensity(1.0)), 1))
+
+
+async def test_fragmented_recording_has_short_records_and_the_limit_counts_the_response(
+    sqlite_network, monkeypatch
+):
+    network = sqlite_network
+    await network.upload_records(0, certificates=[network.build_certificate("e1")])
+    segments = tuple(
+        Segment(ORIGIN_TIME + n / 10 + n % 2 * 0.008, 100, SAMPLES[10 * n :][:10].tobytes())
+        for n in range(200)
+    )
+    await asyncio.to_thread(
+        network.create_uploader(0).send_request, RECORDINGS, Recording("e1", 1.0, segments)
+    )
+    _, body = await network.send_request(QUERY_PATH, token=OPERATOR_TOKEN)
+    assert sum(map(len, obspy.read(io.BytesIO(body)))) == 3 * 2000
+    assert len(body) <= 3 * 200 * 256
+    monkeypatch.setattr(dataselect, "RESPONSE_BYTES_MAX", len(body) - 1)
+    assert (await network.send_request(QUERY_PATH, token=OPERATOR_TOKEN))[0] == 413
+
+
+async def test_station_from_index_100000_on_is_served_and_selected_by_its_key(sqlite_network, monkeypatch):
+    def record_selection(*arguments):
+        selections.append(byte_counts := select_byte_counts(*arguments))
+        return byte_counts
+
+    network, selections = sqlite_network, []
+    await network.upload_records(0, certificates=[network.build_certificate("e1")])
+    recording = Recording("e1", 1.0, (Segment(ORIGIN_TIME, 100, SAMPLES[:10].tobytes()),))
+    with open_database(network.config) as database:
+        for node_index in (99_999, 100_000, 399_999):
+            database.write(insert_recording, node_index, recording, 2**20)
+    monkeypatch.setattr(dataselect, "select_byte_counts", record_selection)
+    for station, expected_codes in (("*", ["99999", "A0000", "A6FHB"]), ("a0000,7,099999", ["A0000"])):
+        _, body = await network.send_request(f"{QUERY_PATH}&cha=HNZ&sta={station}", token=OPERATOR_TOKEN)
+        assert sorted(trace.stats.station for trace in obspy.read(io.BytesIO(body))) == expected_codes
+    assert selections[-1].keys() == {(100_000, "e1")}
+
+
+async def test_recording_of_an_unknown_event_is_sent_again_only_once_the_catalog_has_that(
+    sqlite_network, tmp_path, monkeypatch
+):
+    def record_request(url, body):
+        paths.append(url.removeprefix(network.url))
+        return send_request(url, body)
+
+    monkeypatch.setattr(waveform_service, "UPLOAD_INTERVAL_S_MIN", 0.01)
+    network, paths, files = sqlite_network, [], RecordingFiles(tmp_path / "node")
+    files.save_recording(Recording("e1", 1.0, (Segment(ORIGIN_TIME, 100, SAMPLES[:10].tobytes()),)))
+    uploader = dataclasses.replace(network.create_uploader(1), post=record_request)
+    task = asyncio.create_task(
+        WaveformService(tmp_path / "node").run_uploads(uploader, lambda: 0, AsyncMock())
+    )
+    await wait_until(lambda: len(paths) > 3)
+    assert paths.count(RECORDINGS.path) == 1
+    await network.upload_records(0, certificates=[network.build_certificate("e1")])
+    await wait_until(files.list_delivered_ids)
+    await cancel_task(task)

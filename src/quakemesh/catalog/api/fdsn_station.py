@@ -13,6 +13,7 @@ from quakemesh.catalog.api.fdsn_routes import build_service_routes
 from quakemesh.catalog.api.fdsn_streams import StreamParameters, parse_operator_queries, split_patterns
 from quakemesh.catalog.api.parameters import Timestamp
 from quakemesh.catalog.context import CATALOG
+from quakemesh.catalog.station_codes import format_station_code
 from quakemesh.catalog.station_epochs import StationEpoch, select_station_epochs
 from quakemesh.catalog.stationxml import Inventory, Level, encode_station_text, encode_stationxml
 from quakemesh.protocol.roster import Roster
@@ -76,7 +77,7 @@ def _encode_stations(connection: sa.Connection, roster: Roster, queries: list[_Q
 
 
 def _select_inventory(epochs: dict[int, list[StationEpoch]], queries: list[_Query]) -> Inventory:
-    epochs_by_code = {str(node_index): items for node_index, items in epochs.items()}
+    epochs_by_code = {format_station_code(node_index): items for node_index, items in epochs.items()}
     channel_codes: dict[StationEpoch, set[str]] = {}
     match_count = 0
     for streams, query in queries:

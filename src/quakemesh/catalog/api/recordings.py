@@ -4,9 +4,18 @@ from aiohttp import web
 
 from quakemesh.catalog.api.member_requests import answer_member
 from quakemesh.catalog.context import Catalog
+from quakemesh.catalog.event_store import find_event
 from quakemesh.catalog.recording_store import insert_recording
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.waveforms import RECORDING_PARTS, RECORDINGS, Recording, RecordingPart, join_recording
+from quakemesh.protocol.waveforms import (
+    EVENT_QUERIES,
+    RECORDING_PARTS,
+    RECORDINGS,
+    EventQuery,
+    Recording,
+    RecordingPart,
+    join_recording,
+)
 
 routes = web.RouteTableDef()
 
@@ -19,6 +28,15 @@ async def post_recording(request: web.Request) -> web.Response:
 @routes.post(RECORDING_PARTS.path)
 async def post_recording_part(request: web.Request) -> web.Response:
     return await answer_member(request, RECORDING_PARTS, _store_part)
+
+
+@routes.post(EVENT_QUERIES.path)
+async def post_event_query(request: web.Request) -> web.Response:
+    return await answer_member(request, EVENT_QUERIES, _has_event)
+
+
+async def _has_event(catalog: Catalog, _node_index: int, query: EventQuery) -> bool:
+    return await catalog.read(find_event, query.event_id) is not None
 
 
 async def _store_recording(catalog: Catalog, node_index: int, recording: Recording) -> bool:

@@ -1,13 +1,18 @@
 """Updates the stored events with the quakes that a review has detected."""
 
-import secrets
 from collections import defaultdict
 from collections.abc import Sequence
 
 import sqlalchemy as sa
 from msgspec.structs import replace
 
-from quakemesh.catalog.event_store import EventQuery, link_events, select_events, upsert_event
+from quakemesh.catalog.event_store import (
+    EventQuery,
+    allocate_backlog_id,
+    link_events,
+    select_events,
+    upsert_event,
+)
 from quakemesh.catalog.events import Event
 from quakemesh.catalog.review.duplicates import link_duplicate_events
 from quakemesh.catalog.review.windows import Window
@@ -85,7 +90,7 @@ def _find_same_quake(solution: Solution, candidates: Sequence[Solution]) -> int 
 def _insert_backlog_event(
     connection: sa.Connection, solution: Solution, is_provisional: bool, now: float
 ) -> Event:
-    event_id = f"backlog{secrets.randbelow(16**9):09x}"
+    event_id = allocate_backlog_id(connection, solution)
     event = Event(
         Alert(event_id, 0, "active", round(now * 1000), solution, ()),
         "backlog",

@@ -11,9 +11,15 @@ const formatSeconds = (value) => (value === undefined ? "–" : `${value.toFixed
 const isSampled = (report) => report.sounded_count + report.silent_count + report.missed_count > report.receipt_count;
 const formatEstimate = (field) => (report) => `${isSampled(report) ? "≈ " : ""}${formatCount(report[field])}`;
 
+function formatInTime(report) {
+  if (report.before_s_wave_count === null) return UNKNOWN;
+  const total = report.timed_count < report.sounded_count ? ` of ${formatCount(report.timed_count)} known` : "";
+  return formatEstimate("before_s_wave_count")(report) + total;
+}
+
 const ROWS = {
   Sounded: formatEstimate("sounded_count"),
-  "Before the S wave": formatEstimate("before_s_wave_count"),
+  "Before the S wave": formatInTime,
   "In time, without sound": formatEstimate("silent_count"),
   Missed: formatEstimate("missed_count"),
   "Not heard from": (report) => (report.unknown_count === null ? UNKNOWN : formatCount(report.unknown_count)),
