@@ -5,6 +5,7 @@ import contextlib
 import time
 import urllib.error
 from collections import Counter
+from functools import partial
 from types import SimpleNamespace
 
 from quakemesh.mesh.effects import Delivery, Effects
@@ -82,7 +83,13 @@ class Node:
 
     async def run_uploads(self):
         uploader = SimpleNamespace(catalog_url=self._client.network.url, send_upload=self._send_upload)
-        await run_forwarder(self, uploader, self._get_health, get_slot_delay_s=self._get_slot_delay_s)
+        await run_forwarder(
+            self,
+            uploader,
+            self._get_health,
+            get_slot_delay_s=self._get_slot_delay_s,
+            extend_to_slot=partial(self._slot.extend_delay, len(self._client.network.roster)),
+        )
 
     def add_entry(self, entry):
         self._entries.append(entry)

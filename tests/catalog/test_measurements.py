@@ -17,7 +17,7 @@ from quakemesh.catalog.review.windows import select_due_windows
 from quakemesh.formats.picks_csv import build_pick_row, read_picks
 from quakemesh.node.measurement_collector import build_measured_pick
 from quakemesh.protocol.picks import Pick
-from quakemesh.protocol.upload_measurements import build_measurements, unpack_rows
+from quakemesh.protocol.upload_measurements import ROW_BYTES, build_measurements, unpack_rows
 from quakemesh.seismology.types import AmplitudeUpdate, PhaseHint, Trigger
 from support.catalog.commands import run_catalog_command
 from support.catalog.measured_cases import match_solutions, review_case
@@ -133,3 +133,11 @@ def test_review_lists_each_quake_of_a_swarm_once(tmp_path, seed):
     case = generate_swarm_case("swarm", seed, draw_network(seed, 10, 20))
     matches, extra_solutions = match_solutions(case, review_case(tmp_path, case.city.stations, case.picks))
     assert all(matches) and not extra_solutions
+
+
+def test_longest_measurements_of_a_pick_are_kept(tmp_path):
+    measured = measure_pick(pick := (network := Network(tmp_path)).build_pick(3))
+    partial = replace(measured, rows=measured.rows[: 2 * ROW_BYTES])
+    for item, expected in ((partial, partial), (measured, measured), (partial, measured)):
+        network.ingest_records([pick], measured_picks=[item])
+        assert read_measurements(network) == [expected.rows]

@@ -2,8 +2,10 @@
 
 import contextlib
 import dataclasses
+import errno
 import threading
 from unittest.mock import AsyncMock, Mock
+from urllib.error import URLError
 
 import pytest
 
@@ -115,3 +117,23 @@ async def test_higher_cursor_is_a_restore_if_it_is_older_and_else_a_clone(
     ):
         await wait_until(lambda: on_clone.called or on_restore.called)
     assert (on_restore.called, on_clone.called) == (is_restore, not is_restore)
+
+
+@pytest.mark.parametrize(("has_certificate", "expected_slot_count"), [(False, 3), (True, 0)])
+async def test_backlog_and_retries_wait_for_a_slot_unless_they_have_a_certificate(
+    network, tmp_path, has_certificate, expected_slot_count
+):
+    def post_after_errors(url, body):
+        if errors:
+            raise errors.pop()
+        return send_request(url, body)
+
+    errors = [ConnectionResetError(), TimeoutError(), URLError(OSError(errno.ENETUNREACH, "unreachable"))]
+    with contextlib.closing(PickLog(tmp_path / "node")) as log:
+        log.append_records([network.build_certificate("e1") if has_certificate else network.build_pick(0)])
+    uploader, extend_to_slot = (
+        dataclasses.replace(network.create_uploader(0), post=post_after_errors),
+        Mock(return_value=0),
+    )
+    await deliver_picks(uploader, tmp_path / "node", [], extend_to_slot=extend_to_slot)
+    assert extend_to_slot.call_count == expected_slot_count

@@ -77,8 +77,19 @@ async def test_running_node_logs_the_measurements_of_its_pick(tmp_path, monkeypa
     for config, observer in zip(configs, observers, strict=True):
         with contextlib.closing(PickLog(config.data_directory)) as log:
             measured_picks = log.read_batch(None).measured_picks
-        assert [item.pick for item in measured_picks] == observer.emitted_picks
+        assert list(dict.fromkeys(item.pick for item in measured_picks)) == observer.emitted_picks
         rows = [row for item in measured_picks for _, row in unpack_rows(item.pick, item.rows)]
         assert rows[0].frequency_hz > 0
         durations_s.update(row.duration_s for row in rows)
     assert {0, 0.5, 1} <= durations_s
+
+
+async def test_only_strong_shaking_is_saved_before_its_updates_end():
+    collector = MeasurementCollector((saved := []).append, lambda: 0.0)
+    for sequence, peak in ((1, 0.2), (2, 2.0)):
+        collector.add_pick(build_saved_pick(sequence))
+        collector.add_update(AmplitudeUpdate(1000.0 + sequence, 0.5, peak, peak))
+    for _ in range(2):
+        collector.save_open_picks()
+    assert [(item.pick.sequence, len(unpack_rows(item.pick, item.rows))) for item in saved] == [(2, 2)]
+    collector.close()

@@ -1,6 +1,9 @@
+from types import SimpleNamespace
+
 import numpy as np
 
 from quakemesh.mesh.effects import Delivery, Effects
+from quakemesh.node import upload_slot
 from quakemesh.node.upload_slot import NETWORK_UPLOADS_PER_S, UploadSlot
 from support.catalog.network import Network
 
@@ -43,3 +46,18 @@ def test_nobody_waits_without_a_quake_and_a_committee_member_never_does(tmp_path
         draw_delay_s(Effects(deliveries=[Delivery(certificate, "e1")], certificates_to_upload=[certificate]))
         == 0
     )
+
+
+def test_retries_arrive_at_a_constant_rate_even_without_an_alert():
+    delays_s = np.array([UploadSlot().extend_delay(NODE_COUNT, 4.0) for _ in range(NODE_COUNT)])
+    assert np.allclose(np.bincount((delays_s - 4).astype(int)), NETWORK_UPLOADS_PER_S, rtol=0.25)
+
+
+def test_aftershocks_do_not_keep_the_network_busy_without_a_break(tmp_path, monkeypatch):
+    slot, states = UploadSlot(), []
+    effects = Effects(deliveries=[Delivery(Network(tmp_path).build_certificate("e1"), "e1")])
+    for now in range(0, 900, 30):
+        monkeypatch.setattr(upload_slot, "time", SimpleNamespace(monotonic=lambda now=now: now))
+        slot.handle_effects(effects)
+        states.append(slot.is_network_uploading(NODE_COUNT))
+    assert all(states[:10]) and states.count(False) >= 8

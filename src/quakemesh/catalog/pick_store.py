@@ -38,7 +38,7 @@ _SELECT_DUPLICATE = sa.text("""
 """)
 _UPDATE_MEASUREMENTS = """
     UPDATE picks SET measurements = ?
-    WHERE node_index = ? AND sequence = ? AND arrival_time_ms = ? AND measurements IS NULL
+    WHERE node_index = ? AND sequence = ? AND arrival_time_ms = ? AND coalesce(length(measurements), 0) < ?
 """
 
 
@@ -103,8 +103,11 @@ def insert_picks(connection: sa.Connection, picks: Sequence[Pick], received_time
 
 
 def insert_measurements(connection: sa.Connection, items: Sequence[tuple[int, Measurements]]) -> None:
-    """Add `items`, given with their senders' node indexes, to those of the stored picks that have none."""
-    if rows := [(item.rows, node_index, item.sequence, item.arrival_time_ms) for node_index, item in items]:
+    """Add `items`, given with their senders' node indexes, to the stored picks that have fewer rows."""
+    if rows := [
+        (item.rows, node_index, item.sequence, item.arrival_time_ms, len(item.rows))
+        for node_index, item in items
+    ]:
         placeholder = "?" if connection.dialect.name == "sqlite" else "%s"
         connection.exec_driver_sql(_UPDATE_MEASUREMENTS.replace("?", placeholder), rows)
 

@@ -45,7 +45,7 @@ from quakemesh.protocol.messages import Role
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Address, Roster
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
-from quakemesh.warning.state import WarningState
+from quakemesh.warning.state import AlertVersion, WarningState
 
 _GATEWAY_HEARTBEAT_INTERVAL_S = 0.5
 _FIRST_HEARTBEAT_DELAY_S_MAX = 2.0
@@ -180,6 +180,13 @@ class MeshNode:
     def list_trusted_certificates(self) -> list[Certificate]:
         """Include those that arrived too late to be delivered."""
         return [entry.certificate for entry in self._events if entry.is_trusted]
+
+    def list_untrusted_versions(self) -> list[AlertVersion]:
+        """Return the verified emergency certificates that have expired without being trusted."""
+        entries = (
+            item for item in self._events if not (item.is_trusted or item.can_start_warning(self._clock))
+        )
+        return [AlertVersion(entry.certificate, entry.deadline) for entry in entries]
 
     def list_district_records(self) -> list[bytes]:
         """Return the packed observations of each aggregator in the district, if this is an associator."""

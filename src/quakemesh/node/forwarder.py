@@ -73,18 +73,20 @@ async def run_forwarder(
     on_catalog_restored: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
     on_receipt: Callable[[Receipt], None] = lambda _receipt: None,
     copies: PickCopies | None = None,
+    extend_to_slot: Callable[[float], float] = float,
 ) -> None:
-    """Upload new entries, backlog and health reports until cancelled. Backlog does not wait for a slot.
+    """Upload new entries, backlog and health reports until cancelled.
 
     `on_foreign_upload` is called when a receipt proves that another process uploads with the same key.
     `on_catalog_restored` returns before the receipt that shows the restore is saved, so a node that stops
     in between notices the restore again. `on_receipt` also gets the receipt that an earlier boot has stored.
-    `copies` are added to the uploads of the log.
+    `copies` are added to the uploads of the log. `extend_to_slot` prolongs the delay of a first upload
+    or a retry, so that a power cut or an overloaded catalog does not raise the network's rate of requests.
     """
     session = _Session(recorder, uploader, get_health, schedule, on_foreign_upload, on_receipt, copies)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(session.report_unresponsive_disk())
-        await session.forward_log(get_slot_delay_s, on_catalog_restored)
+        await session.forward_log(get_slot_delay_s, on_catalog_restored, extend_to_slot)
 
 
 @dataclass
@@ -107,7 +109,10 @@ class _Session:
         self._was_answered = self._is_catalog_restored = False
 
     async def forward_log(
-        self, get_slot_delay_s: Callable[[], float], on_catalog_restored: Callable[[], Awaitable[None]]
+        self,
+        get_slot_delay_s: Callable[[], float],
+        on_catalog_restored: Callable[[], Awaitable[None]],
+        extend_to_slot: Callable[[float], float],
     ) -> None:
         recorder, schedule, reader = self.recorder, self.schedule, _BatchReader(self.recorder)
         stored_receipt = await recorder.read_receipt()
@@ -121,6 +126,8 @@ class _Session:
         was_idle = not (stored_receipt.is_revoked or await recorder.count_backlog())
         if not was_idle:
             recorder.entry_saved.set()
+            if not (await reader.read_batch(stored_receipt.cursor.entry_id)).certificates:
+                await asyncio.sleep(extend_to_slot(0.0))
         await wait_for_event(recorder.entry_saved, random.uniform(0, schedule.health_interval_s / 10))
         while True:
             if recorder.entry_saved.is_set():
@@ -141,7 +148,9 @@ class _Session:
                     upload, receipt = await self._send_batch(batch, copy_batch.picks)
             except (OSError, VerificationError) as error:
                 reader.record_failure(batch, error)
-                await asyncio.sleep(self._draw_retry_delay(error))
+                delay_s = self._draw_retry_delay(error)
+                is_exempt = batch.certificates or _is_link_failure(error)
+                await asyncio.sleep(delay_s if is_exempt else extend_to_slot(delay_s))
                 continue
             reader.record_receipt(receipt, time.monotonic() - start_time)
             if self.copies and not receipt.is_stale:
@@ -187,7 +196,7 @@ class _Session:
             ),
             batch.snapshots,
             pick_copies,
-            tuple(map(build_measurements, batch.measured_picks)),
+            tuple(map(build_measurements, {item.pick: item for item in batch.measured_picks}.values())),
             batch.peak_reports,
             batch.siren_receipts,
         )
@@ -299,6 +308,12 @@ def _require_progress(receipt: Receipt, previous: Receipt) -> Receipt:
     if (receipt.cursor, receipt.chain_ends) == (previous.cursor, previous.chain_ends):
         raise OSError("the catalog did not advance the cursor")
     return receipt
+
+
+def _is_link_failure(error: Exception) -> bool:
+    """Return whether the request never reached the catalog's host, and so added no load."""
+    reason = getattr(error, "reason", None)
+    return isinstance(reason, OSError) and not isinstance(reason, ConnectionError)
 
 
 def _get_retry_after(error: Exception) -> float:

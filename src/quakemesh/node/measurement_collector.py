@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from quakemesh.mesh.saved_pick import SavedPick
+from quakemesh.node.save_schedule import STRONG_ACCELERATION_M_S2
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload_measurements import ROW_COUNT_MAX, MeasuredPick, pack_rows
 from quakemesh.seismology.picking.amplitude import TRACKING_DURATION_S
@@ -20,12 +21,14 @@ TimedUpdate = tuple[float, AmplitudeUpdate]
 
 
 class MeasurementCollector:
-    """During a quake it only appends to a list. The packing and the write follow `SAVE_DELAY_S` later."""
+    """In weak shaking it only appends to a list. The packing and the write follow `SAVE_DELAY_S` later."""
 
     def __init__(self, save: Callable[[MeasuredPick], None], get_hold_s: Callable[[], float]) -> None:
         """A write waits for `get_hold_s`, the remainder of a new warning's first seconds."""
         self._save = save
         self._get_hold_s = get_hold_s
+        self._unsaved_times: set[float] = set()
+        """The open picks that have been strong since their last save."""
         self._open_picks: dict[float, tuple[float, SavedPick, list[TimedUpdate]]] = {}
         self._timer: asyncio.TimerHandle | None = None
 
@@ -39,6 +42,17 @@ class MeasurementCollector:
     def add_update(self, update: AmplitudeUpdate) -> None:
         if (item := self._open_picks.get(update.arrival_time)) and len(item[2]) < ROW_COUNT_MAX - 1:
             item[2].append((time.monotonic(), update))
+            if update.peak_amplitude >= STRONG_ACCELERATION_M_S2 and (
+                len(item[2]) < 2 or item[2][-2][1].duration_s != update.duration_s
+            ):
+                self._unsaved_times.add(update.arrival_time)
+
+    def save_open_picks(self) -> None:
+        """Save the updates so far of the picks whose shaking can cut the power."""
+        for arrival_time in self._unsaved_times:
+            _, saved, updates = self._open_picks[arrival_time]
+            self._save(build_measured_pick(saved.pick, saved.trigger, updates))
+        self._unsaved_times.clear()
 
     def close(self) -> None:
         """Save the open picks with the updates that they have."""
@@ -58,6 +72,7 @@ class MeasurementCollector:
 
     def _save_oldest(self) -> None:
         _, saved, updates = self._open_picks.pop(next(iter(self._open_picks)))
+        self._unsaved_times.discard(saved.trigger.arrival_time)
         self._save(build_measured_pick(saved.pick, saved.trigger, updates))
 
 

@@ -1,5 +1,6 @@
 """Connects the parts of a node: sensor, picker, mesh, pick log, forwarder and siren."""
 
+import asyncio
 import contextlib
 import logging
 import time
@@ -38,8 +39,10 @@ from quakemesh.protocol.wire import PROTOCOL_VERSION
 from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock
 from quakemesh.service import open_task_group
 from quakemesh.side_jobs import log_exception, run_with_restart
+from quakemesh.warning.state import WarningState
 
 _DEFAULT_ENVIRONMENT = Environment()
+_UNTRUSTED_POLL_INTERVAL_S = 10.0
 
 _logger = logging.getLogger(__name__)
 
@@ -123,6 +126,9 @@ class NodeRuntime:
     def get_slot_delay_s(self) -> float:
         return self._upload_slot.get_delay_s(len(self.endpoint.node.roster), self.save_schedule.get_hold_s())
 
+    def extend_to_slot(self, delay_s: float) -> float:
+        return self._upload_slot.extend_delay(len(self.endpoint.node.roster), delay_s)
+
     def is_catalog_busy(self) -> bool:
         """Return whether recordings and copies must yield to a new warning, or to the network's picks."""
         is_held = self.save_schedule.get_hold_s() > 0
@@ -138,10 +144,7 @@ class NodeRuntime:
             with log_exception("cannot record an alert"):
                 self._record_delivery(delivery)
         for state in effects.warnings:
-            with log_exception("cannot record an alert"):
-                node = self.endpoint.node
-                station = node.roster.get_member(node.node_index).station
-                self.waveforms.handle_undelivered_warning(state, station, self.sensing.get_network_time())
+            self._record_undelivered_warning(state)
         if effects.epoch_changes:
             self.recorder.discard_epoch_changes(self.endpoint.node.chain.discarded_number)
         for change in effects.epoch_changes:
@@ -169,6 +172,19 @@ class NodeRuntime:
             with log_exception("cannot save an amplitude update"):
                 self.recorder.save_update(update)
 
+    async def record_untrusted_alerts(self) -> None:
+        """A member that has missed an emergency alert never trusts it, but its sensor has the quake."""
+        while True:
+            await asyncio.sleep(_UNTRUSTED_POLL_INTERVAL_S)
+            for version in self.endpoint.node.list_untrusted_versions():
+                self._record_undelivered_warning(WarningState(version.alert.event_id, (version,)))
+
+    def _record_undelivered_warning(self, state: WarningState) -> None:
+        with log_exception("cannot record an alert"):
+            node = self.endpoint.node
+            station = node.roster.get_member(node.node_index).station
+            self.waveforms.handle_undelivered_warning(state, station, self.sensing.get_network_time())
+
     def _record_delivery(self, delivery: Delivery) -> None:
         node, alert = self.endpoint.node, delivery.certificate.alert
         # Only the updates of a warning that is already logged wait.
@@ -194,6 +210,7 @@ class NodeRuntime:
 
     def _request_saves(self) -> None:
         self.waveforms.request_save()
+        self.measurements.save_open_picks()
         self.activity_log.request_save()
         self.pick_copies.request_save()
 
@@ -249,6 +266,7 @@ async def run_node(
                 get_hold_s,
                 environment.is_clock_synchronized,
             ),
+            runtime.record_untrusted_alerts,
             runtime.save_schedule.run_saves,
         ]
         if config.catalog_url is not None:
@@ -276,6 +294,7 @@ def _create_upload_jobs(runtime: NodeRuntime, catalog_url: str, environment: Env
         runtime.request_refill,
         runtime.handle_receipt,
         runtime.pick_copies,
+        runtime.extend_to_slot,
     )
     identity = node.node_index, node.roster.catalog_key
     jobs: list[_Job] = [forwarder, partial(save_upload_identity, runtime.config.data_directory, identity)]

@@ -46,6 +46,7 @@ UPLOAD_INTERVAL_S_MIN = 30.0
 _RECENT_WARNING_COUNT = 256
 _UNSAVED_COUNT_MAX = 16
 _DISK_TIMEOUT_S = 2.0
+_SAME_ORIGIN_S_MAX = 2.0
 _RETRY_DELAY_S_MAX = 6 * 3600.0
 # The buffer holds a recording's first sample for 75 s after it is due.
 _FINISH_DELAY_S_MAX = 30.0
@@ -119,6 +120,9 @@ class WaveformService:
         version = state.latest
         alert, origin_time = version.alert, version.alert.solution.origin_time
         is_known = any(key in self._quakes or key in self._event_ids for key in state.event_ids)
+        is_known |= any(
+            abs(item.origin_time - origin_time) < _SAME_ORIGIN_S_MAX for item in self._quakes.values()
+        )
         if is_known or alert.drill or state.is_cancelled or now - origin_time > BUFFER_DURATION_S:
             return
         self.handle_delivery(Delivery(version.certificate, state.warning_id, -math.inf), station)
