@@ -113,6 +113,20 @@ async def test_interrupted_rollback_still_restarts_the_node(network, machine):
     assert "reverted: 1" in get_status(network)
 
 
+async def test_failed_trial_keeps_its_lease_until_the_node_runs_again(network, machine):
+    def wait_until_stable(required_checks):
+        if required_checks:
+            raise TimeoutError("the sensor check fails")
+        statuses.append(get_status(network))
+
+    statuses, machine.service.wait_until_stable = [], wait_until_stable
+    assert await machine.run_agent() == __version__
+    assert ["the sensor check fails" in status for status in (*statuses, get_status(network))] == [
+        False,
+        True,
+    ]
+
+
 @pytest.mark.parametrize("offered_release", [None, "91.0"])
 async def test_rollout_waits_while_the_server_lacks_its_release(network, machine, offered_release):
     shutil.rmtree(network.config.data_directory / "releases/90.0")
@@ -228,7 +242,7 @@ async def test_installation_by_hand_is_not_undone_for_an_earlier_interrupted_tri
     await machine.run_agent()
     offer_release(network, "91.0")
     run_catalog_command(network.config, "start-rollout", "91.0")
-    machine.service.wait_until_stable.side_effect = PowerCut
+    machine.service.wait_until_stable.side_effect = [PowerCut, None]
     with pytest.raises(PowerCut):
         await machine.run_agent()
     script = (Path(__file__).parents[2] / "deploy/install.sh").read_text()
@@ -246,6 +260,7 @@ async def test_failed_upgrade_keeps_the_way_back_from_the_running_release(
     run_catalog_command(network.config, "start-rollout", "91.0")
     (machine.service.wait_until_stable if fails_in_trial else install_packages).side_effect = [
         TimeoutError("failed"),
+        None,
         None,
     ]
     assert await machine.run_agent() == "90.0"

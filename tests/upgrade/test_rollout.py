@@ -126,7 +126,8 @@ class InterruptedService:
         self.restart_count += 1
 
     def wait_until_stable(self, _required_checks):
-        raise PowerCut
+        if self.restart_count == 1:
+            raise PowerCut
 
 
 async def test_trial_that_a_power_cut_interrupts_is_rolled_back_and_reported(network, tmp_path):

@@ -126,8 +126,13 @@ class UpgradeAgent:
         self._save_result(LeaseResult(lease_id, _INTERRUPTED))
 
     def _roll_back(self) -> None:
+        """Wait for the node, because the report ends the lease, and lets its stand-in restart."""
         self._installation.select_fallback()
         self._service.restart_node()
+        try:
+            self._service.wait_until_stable(set())
+        except TimeoutError as error:
+            logger.error("the node fails after its rollback too: %s", error)
 
     def _leave_withdrawn_release(self) -> None:
         """If the previous release does not start, the node stays as it was, and the catalog can retry."""
