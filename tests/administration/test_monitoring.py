@@ -4,11 +4,13 @@ import asyncio
 import re
 import subprocess
 import sys
+from unittest.mock import DEFAULT, Mock
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
+from quakemesh.administration import registrar
 from quakemesh.administration.monitoring import add_monitoring
 from quakemesh.administration.registrar import run_registrar
 from quakemesh.errors import InputError
@@ -56,6 +58,21 @@ async def test_shortened_publication_interval_applies_without_a_restart(organize
         settings_file.write_text(short_settings)
         organizer.register_members(NODE_IDS[5])
         await wait_until(lambda: len(organizer.read_roster()) == 6)
+
+
+async def test_failed_publication_is_retried_before_the_next_interval(organizer, monkeypatch):
+    settings_file = organizer.directory / "network.toml"
+    settings_file.write_text(settings_file.read_text().replace("interval_s = 0.05", "interval_s = 600"))
+    organizer.network.reload_settings()
+    organizer.register_members(*NODE_IDS[:5])
+    publish_roster = Mock(
+        wraps=registrar.publish_roster, side_effect=[ConnectionRefusedError(), *[DEFAULT] * 9]
+    )
+    monkeypatch.setattr(registrar, "publish_roster", publish_roster)
+    monkeypatch.setattr(registrar, "_RETRY_DELAY_S", 0.05)
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        await wait_until(organizer.network.roster_file.exists)
+    assert publish_roster.call_count == 2
 
 
 async def test_health_and_metrics_answer_while_a_command_holds_the_write_lock(organizer):

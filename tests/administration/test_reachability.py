@@ -184,3 +184,13 @@ def test_damaged_peers_file_is_reported_and_ignored(tmp_path, caplog, content):
     path.write_bytes(content)
     assert read_peer_addresses(path) == {}
     assert str(path) in caplog.text
+
+
+@pytest.mark.parametrize(("host", "is_recorded"), [("192.168.1.2", False), ("9.9.9.10", True)])
+def test_private_address_does_not_replace_a_public_one(organizer, host, is_recorded):
+    organizer.register_members("home-0")
+    organizer.run_command("set-address", "home-0", "9.9.9.9:20000")
+    with organizer.network.open_registry() as registry:
+        report = AddressReport(registry.find_by_id("home-0").public_key, (host, 20000), True)
+        apply_address_report(registry, report, host)
+        assert registry.find_by_id("home-0").address == (host if is_recorded else "9.9.9.9", 20000)

@@ -12,6 +12,7 @@ from quakemesh.errors import VerificationError
 from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.frames import is_global_ipv6_host, is_ipv6
 from quakemesh.protocol.reachability import AddressReport, PortProbeRequest, PortProbeResponse
+from quakemesh.protocol.roster import Address
 
 
 def select_public_host(source_host: str | None, server_hosts: Iterable[str]) -> str | None:
@@ -55,6 +56,8 @@ def apply_address_report(registry: Registry, report: AddressReport, public_host:
         raise VerificationError(
             "a reachable member needs an IPv4 address, and its secondary one must be IPv6"
         )
+    if not report.is_secondary and _is_global(entry.address) and not _is_global(report.address):
+        return  # It is on the server's LAN, and the server may not know that it has a public address itself.
     if report.is_secondary:
         updated_entry = replace(
             entry, ipv6_address=report.address if report.is_reachable and entry.is_reachable else None
@@ -68,3 +71,7 @@ def apply_address_report(registry: Registry, report: AddressReport, public_host:
         registry.save_entry(updated_entry)
         state = ("reachable" if report.is_reachable else "unreachable") + " by IPv6" * report.is_secondary
         registry.log_action(f"record {entry.node_id} as {state}")
+
+
+def _is_global(address: Address | None) -> bool:
+    return address is not None and ip_address(address[0]).is_global

@@ -38,6 +38,7 @@ from quakemesh.service import open_task_group
 
 _ACTOR = "registrar"
 _POLL_INTERVAL_S = 2.0
+_RETRY_DELAY_S = 10.0
 _POLLS_PER_CATCH_UP = 10
 _POLLS_PER_CHECKPOINT = 30
 _DNS_CACHE_S = 300.0
@@ -130,12 +131,13 @@ async def _publish_periodically(network: Network) -> None:
             version = await asyncio.to_thread(_publish_changes, network, poll_index)
         except (InputError, OSError) as error:
             logger.error("cannot publish the roster: %s", error)
+            await asyncio.sleep(min(network.settings.registrar.publication_interval_s, _RETRY_DELAY_S))
+            continue
+        if version is None:
+            await asyncio.sleep(min(network.settings.registrar.publication_interval_s, _POLL_INTERVAL_S))
         else:
-            if version is None:
-                await asyncio.sleep(min(network.settings.registrar.publication_interval_s, _POLL_INTERVAL_S))
-                continue
             logger.info("published roster version %d", version)
-        await _wait_for_interval(network)
+            await _wait_for_interval(network)
 
 
 async def _wait_for_interval(network: Network) -> None:
