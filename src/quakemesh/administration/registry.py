@@ -287,6 +287,11 @@ class Registry:
     def save_action(self, action: Action) -> None:
         self._connection.execute("INSERT INTO actions VALUES (?, ?, ?)", msgspec.structs.astuple(action))
 
+    def rewrite_file(self) -> None:
+        """Commit. Despite `secure_delete`, the unused part of a page can keep a row that has moved."""
+        with self.release_lock():
+            self._connection.executescript("PRAGMA temp_store = MEMORY; VACUUM")
+
     def commit_changes(self) -> None:
         """Start another transaction. Other writers can run between the two."""
         with self.release_lock():

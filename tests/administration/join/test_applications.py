@@ -100,6 +100,14 @@ async def test_repeat_from_the_same_building_is_one_application_and_undoes_a_rej
     assert await submit_applications(url, first) == list_ids(organizer) == node_ids[:1]
 
 
+async def test_former_host_can_apply_again(organizer, url):
+    (former_id,) = await submit_applications(url, build_submission())
+    organizer.run_command("approve", former_id)
+    assert await submit_applications(url, build_submission()) == [former_id]
+    organizer.run_command("revoke", former_id)
+    assert await submit_applications(url, build_submission()) == list_ids(organizer) != [former_id]
+
+
 async def test_rates_are_limited_for_each_client_and_in_total(organizer, monkeypatch):
     monkeypatch.setattr(routes, "APPLICATIONS_PER_HOUR_MAX", 5)
     url = enable_join_page(organizer.network, "client_applications_per_hour = 2")

@@ -115,3 +115,17 @@ async def test_text_at_its_length_limit_is_stored_although_sanitizing_lengthens_
     assert status == 201
     restore_server(organizer)
     assert node_id in organizer.run_command("applications")
+
+
+async def test_copies_that_a_restore_could_not_read_are_reported_until_they_are_restored(
+    organizer, copy_directory
+):
+    organizer.run_command("backup", organizer.root / "backup", standard_input=PASSPHRASE_INPUT)
+    (node_id,) = await submit_applications(organizer, 1)
+    content = (path := copy_directory / f"{node_id}.json").read_bytes()
+    path.write_bytes(b"unreadable")
+    restore_server(organizer)
+    assert "may be missing: 1 in" in organizer.run_command("applications")
+    path.write_bytes(content)
+    await run_registrar_with(organizer)
+    assert node_id in (output := organizer.run_command("applications")) and "missing" not in output

@@ -4,7 +4,6 @@ An application is approved exactly if a member has its `node_id`. A restore that
 roster therefore also recovers the approval.
 """
 
-import hashlib
 import re
 import secrets
 import sqlite3
@@ -41,6 +40,9 @@ _ID_BYTES = 5
 _JOINERS = "\N{ZERO WIDTH NON-JOINER}\N{ZERO WIDTH JOINER}"
 _STATE_EXPRESSION = """CASE WHEN node_id IN (SELECT node_id FROM members) THEN 'approved'
     WHEN rejected_time IS NULL THEN 'pending' ELSE 'rejected' END"""
+# A former host who applies again needs a new ID.
+_CANDIDATE_CONDITION = """json_extract(submission, '$.contact') = ? AND NOT EXISTS (SELECT 1 FROM members
+    WHERE members.node_id = applications.node_id AND json_extract(entry, '$.is_revoked'))"""
 
 State = Literal["pending", "approved", "rejected"]
 
@@ -106,10 +108,6 @@ def _is_repeat(submission: Submission, earlier: Submission) -> bool:
     return bool(distance_km <= SITE_RADIUS_KM) and msgspec.structs.replace(submission, **position) == earlier
 
 
-def _compute_digest(submission: Submission) -> bytes:
-    return hashlib.blake2b(msgspec.json.encode(submission), digest_size=16).digest()
-
-
 class ApplicationTable:
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._connection = connection
@@ -118,9 +116,7 @@ class ApplicationTable:
 
     def add_submission(self, submission: Submission) -> str:
         """Return its `node_id`. A repeated submission gets the same one, and undoes a rejection."""
-        candidates = self._select_applications(
-            "json_extract(submission, '$.contact') = ?", submission.contact
-        )
+        candidates = self._select_applications(_CANDIDATE_CONDITION, submission.contact)
         known = next((item for item in candidates if _is_repeat(submission, item.submission)), None)
         if known and known.state != "rejected":
             return known.node_id
@@ -138,8 +134,8 @@ class ApplicationTable:
         return node_id
 
     def insert_application(self, application: Application) -> None:
-        """Do nothing if its ID or its submission is stored."""
-        digest, content = _compute_digest(application.submission), msgspec.json.encode(application.submission)
+        """Do nothing if its ID is stored. The column `digest` only has to be unique."""
+        digest, content = application.node_id.encode(), msgspec.json.encode(application.submission)
         self._connection.execute(
             "INSERT OR IGNORE INTO applications VALUES (?, ?, ?, NULL, ?)",
             (application.node_id, digest, application.received_time, content.decode()),

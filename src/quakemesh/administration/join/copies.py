@@ -57,6 +57,8 @@ def erase_on_both_disks(directory: Path, registry: Registry, node_ids: set[str])
         for node_id in node_ids:
             (directory / f"{node_id}{_ERASURE_SUFFIX}").touch(0o600)
     delete_copies(directory, node_ids)
+    if node_ids:
+        registry.rewrite_file()
 
 
 def restore_copies(network: Network) -> None:
@@ -80,6 +82,21 @@ def restore_copies(network: Network) -> None:
                 save_copy(directory, application)
     except InputError as error:
         _logger.error("cannot use the copy_directory of [join]: %s", error)
+
+
+def describe_missing_copies(network: Network) -> str | None:
+    """Return why the registry may lack applications that the second disk has."""
+    if network.settings.join is None:
+        return None
+    try:
+        with network.open_registry() as registry:
+            directory, table = get_copy_directory(network, registry), registry.applications
+            node_ids = _list_ids(directory, _COPY_SUFFIX) - table.list_erased_ids()
+            count = sum(table.find_by_id(node_id) is None for node_id in node_ids)
+    except InputError as error:
+        return str(error)
+    advice = "make them readable with `chown -R`, and restart the registrar"
+    return f"{count} in {directory} were not restored; {advice}" if count else None
 
 
 def _list_ids(directory: Path, suffix: str) -> set[str]:

@@ -7,7 +7,12 @@ import typer
 
 from quakemesh.administration.join import review
 from quakemesh.administration.join.applications import Application, State
-from quakemesh.administration.join.copies import delete_copies, erase_on_both_disks, get_copy_directory
+from quakemesh.administration.join.copies import (
+    delete_copies,
+    describe_missing_copies,
+    erase_on_both_disks,
+    get_copy_directory,
+)
 from quakemesh.administration.network import Network
 from quakemesh.cli.network.options import (
     AllowDistant,
@@ -52,6 +57,8 @@ def list_applications(
     elif applications:
         _print_applications(network, applications)
     print(f"Applications {state}: {len(applications)}")
+    if cause := describe_missing_copies(network):
+        print(f"Applications may be missing: {cause}.")
     if network.settings.join is None:
         print("The join page is off, because network.toml has no [join] table.")
 
@@ -105,8 +112,8 @@ def erase_applications(
     applications = _select_applications(network, node_ids, selection_file, False)
     with network.open_registry() as registry:
         erased_ids = {application.node_id for application in applications}
-        erase_on_both_disks(get_copy_directory(network, registry), registry, erased_ids)
         registry.log_action(f"erase {len(applications)} applications")
+        erase_on_both_disks(get_copy_directory(network, registry), registry, erased_ids)
     print(f"Applications erased: {len(applications)}. Earlier backups still hold them.")
 
 
