@@ -105,6 +105,22 @@ async def test_wrong_time_of_one_of_two_gateways_does_not_affect_expiry(
     await assert_only_live_alert_arrives(network, wrong_gateway, client)
 
 
+@pytest.mark.parametrize("is_stopped", [False, True])
+async def test_gateway_that_cannot_warn_has_no_vote_on_the_time(
+    network, start_gateway, connect_client, is_stopped
+):
+    """It shares the fast clock of the client's host."""
+    isolated_gateway = await start_gateway()
+    isolated_gateway.can_warn = False
+    isolated_gateway.publish(StatusUpdate(False))
+    network.clock_offset_s = -3600
+    gateway = await start_gateway()
+    client = await connect_client(gateway.url, isolated_gateway.url)
+    if is_stopped:
+        await isolated_gateway.stop()
+    await assert_only_live_alert_arrives(network, gateway, client)
+
+
 @pytest.mark.parametrize("reconnects", [False, True])
 def test_buffered_heartbeats_do_not_set_the_clock_back(monkeypatch, reconnects):
     clock, uptime_s = network_clock.NetworkClock(), 0.0
@@ -313,6 +329,7 @@ async def test_client_gets_no_cancellation_of_a_warning_that_it_missed_while_run
     network.clock_offset_s = 60
     gateway.publish(network.issue_alert(status="cancelled"))
     await asyncio.sleep(0.2)
+    network.clock_offset_s = 70  # With the same origin time, the cancellation would end this ID too.
     gateway.publish(network.issue_alert("b"))
     assert (await client.wait_for_alerts(1))[0].alert.event_id == "b"
 

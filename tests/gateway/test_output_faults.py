@@ -117,7 +117,8 @@ def start_gateways(start_gateway, monkeypatch):
 
     async def subscribe_topics(client, topics, subscribe_topics=mqtt.MqttClient.subscribe_topics):
         refused_topics = await subscribe_topics(client, topics)
-        connections.append(client)
+        if "quakemesh/alarm" in topics:
+            connections.append(client)
         return refused_topics
 
     def report_status(server, label, report_status, initialize=NtfyServer.__init__):

@@ -806,6 +806,14 @@ async def test_repeated_explanation_does_not_replace_its_correction(page, networ
         assert [body for _, body, _ in shown] == ["A blast."]
 
 
+async def test_correction_replaces_the_explanations_of_all_merged_ids(page, network, gateway):
+    worker = await open_service_worker(page, gateway.url)
+    for event_id, age_s, event_ids in (("a", 9, ""), ("b", 8, ""), ("a", 0, "ab"), ("b", 8, "")):
+        notice = build_explanation_notice(network.explain_alert(event_id, age_s, en=f"{age_s}").explanation)
+        shown = await deliver_push(worker, build_explanation_notification(notice, 0.0, event_ids))
+    assert [body for _, body, _ in shown] == ["0"]
+
+
 async def test_late_push_is_silent_although_the_gateway_is_slow(page, network, gateway):
     worker = await open_service_worker(page, gateway.url)
     await worker.evaluate(DELAY_REQUESTS)

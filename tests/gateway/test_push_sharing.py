@@ -97,7 +97,7 @@ async def test_assigned_shards_hold_each_subscription_twice_before_and_after_cha
         for end in (30, 40):
             await save_devices(push, [Device(f"{SERVICE}/{index}") for index in range(end - 30, end)])
             for shard in shards:
-                await shard.synchronize([])
+                await shard.synchronize()
             counts = Counter(name for shard in shards for name in list_languages(shard))
             assert counts == {str(index): 2 for index in range(end)}
 
@@ -124,15 +124,17 @@ async def test_refresh_downloads_only_changes_while_the_catalog_knows_them(
         shutil.copytree(directory, tmp_path / "backup")
         async with catalog.serve_catalog():
             await save_devices(push, [Device(f"{SERVICE}/lost")])
-            await shard.synchronize([])
+            await shard.synchronize()
         shutil.rmtree(directory)
         shutil.copytree(tmp_path / "backup", directory)
     async with catalog.serve_catalog():
         if event != "restore":
-            await shard.synchronize([])
+            await shard.synchronize()
         await save_devices(push, [Device(f"{SERVICE}/{index}", language="es") for index in (0, 1, 2, 3)])
         await save_devices(push, [Device(f"{SERVICE}/2", language="invalid")])
-        await shard.synchronize([{f"{SERVICE}/1"}])
-        await shard.synchronize([])
-    assert (list_languages(shard), shard.catalog_error) == ({"0": "es", "3": "es"}, None)
+        await shard.synchronize()
+        await shard.delete_subscriptions({f"{SERVICE}/1"})
+        await shard.synchronize()
+    expected = {"0": "es", "3": "es"} | ({"lost": "en"} if event == "restore" else {})
+    assert (list_languages(shard), shard.catalog_error) == (expected, None)
     assert len(downloads) == (1 if event is None else 2)

@@ -1,12 +1,17 @@
 """The latest changes of the push subscriptions, so that a sender need not download them all again.
 
-A cursor is a change's sequence number and random token. A restored database reuses numbers, but no tokens.
+A cursor is a change's sequence number and token. A restored database reuses numbers, but no tokens. A token
+has the time, a lineage that a log keeps from its first change, and a random part. Release 0.3 has no parts.
 """
 
 import secrets
+import time
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import sqlalchemy as sa
 
+from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.schema import push_changes, push_subscriptions
 
 CHANGE_COUNT_MAX = 100_000
@@ -14,14 +19,55 @@ PAGE_SIZE = 1000
 
 _INITIAL_CURSOR = "0-0"
 _LAST_CHANGE = sa.select(push_changes).order_by(push_changes.c.sequence.desc()).limit(1)
+_FIRST_CHANGE = sa.select(push_changes).order_by(push_changes.c.sequence).limit(1)
+_TIME_LENGTH, _LINEAGE_LENGTH, _TOKEN_LENGTH = 12, 8, 28
 
 
-def record_change(connection: sa.Connection, subscription_id: str) -> None:
+class _Token(NamedTuple):
+    time_ms: int = 0
+    lineage: str = ""
+
+
+def _parse_token(token: str) -> _Token:
+    if len(token) != _TOKEN_LENGTH:
+        return _Token()
+    return _Token(int(token[:_TIME_LENGTH], 16), token[_TIME_LENGTH : _TIME_LENGTH + _LINEAGE_LENGTH])
+
+
+def record_changes(connection: sa.Connection, subscription_ids: Sequence[str]) -> None:
     """Write transactions are serialized, so the numbers increase in the order of the commits."""
-    sequence = (connection.execute(_LAST_CHANGE).scalar() or 0) + 1
-    row = {"sequence": sequence, "token": secrets.token_hex(8), "subscription_id": subscription_id}
-    connection.execute(push_changes.insert().values(row))
-    connection.execute(push_changes.delete().where(push_changes.c.sequence <= sequence - CHANGE_COUNT_MAX))
+    last = connection.execute(_LAST_CHANGE).first()
+    sequence, previous = (0, _Token()) if last is None else (last.sequence, _parse_token(last.token))
+    time_ms = max(round(1000 * time.time()), previous.time_ms)
+    prefix = f"{time_ms:0{_TIME_LENGTH}x}{previous.lineage or secrets.token_hex(_LINEAGE_LENGTH // 2)}"
+    rows = [
+        (number, prefix + secrets.token_hex((_TOKEN_LENGTH - len(prefix)) // 2), subscription_id)
+        for number, subscription_id in enumerate(subscription_ids, sequence + 1)
+    ]
+    insert_rows(connection, push_changes, ("sequence", "token", "subscription_id"), rows)
+    end = sequence + len(rows) - CHANGE_COUNT_MAX
+    connection.execute(push_changes.delete().where(push_changes.c.sequence <= end))
+
+
+def is_lost(connection: sa.Connection, cursor: str) -> bool:
+    """Return whether a cursor that the log lacks is from a lost history, and not merely too old."""
+    sequence, _, token = cursor.partition("-")
+    first, last = (connection.execute(item).first() for item in (_FIRST_CHANGE, _LAST_CHANGE))
+    if first is None or last is None or first.sequence <= int(sequence):
+        return True
+    return _parse_token(token).lineage not in ("", _parse_token(last.token).lineage)
+
+
+def list_later_ids(connection: sa.Connection, cursor: str, subscription_ids: Sequence[str]) -> set[str]:
+    """Return those that have changed here after the time of `cursor`, or may have, if the log is short."""
+    time_ms, first = _parse_token(cursor.partition("-")[2]).time_ms, connection.execute(_FIRST_CHANGE).first()
+    statement = sa.select(push_changes).where(push_changes.c.subscription_id.in_(subscription_ids))
+    rows = connection.execute(statement)
+    later_ids = {row.subscription_id for row in rows if _parse_token(row.token).time_ms > time_ms}
+    if first is not None and first.sequence > 1 and _parse_token(first.token).time_ms > time_ms:
+        column = push_subscriptions.c.id
+        later_ids.update(connection.execute(sa.select(column).where(column.in_(subscription_ids))).scalars())
+    return later_ids
 
 
 def read_cursor(connection: sa.Connection) -> str:

@@ -8,6 +8,7 @@ from cachetools import FIFOCache
 
 from quakemesh.protocol.alerts import Alert, Issue
 from quakemesh.protocol.issues import list_earlier_issues
+from quakemesh.seismology.alarm_area import merge_areas
 from quakemesh.warning.state import AlertVersion, WarningState
 
 _ENTRY_COUNT_MAX = 1024
@@ -72,10 +73,9 @@ class CapLog:
         issues = {(item.event_id, issue) for item in alerts for issue in list_earlier_issues(item)}
         issues.update((item.alert.event_id, item.alert.get_issue()) for item in earlier)
         references = (item for item in issues if item[0] != alert.event_id or item[1].version < alert.version)
-        is_current = alert.status == "active" and version in state.list_open_versions()
         entry = CapEntry(
             alert,
-            None if state.is_cancelled else alert if is_current else state.latest.alert,
+            None if state.is_cancelled else _build_shown_alert(state, version, now),
             event_ids,
             tuple(sorted(references, key=lambda item: (item[1].time_s, item[0], item[1].version))),
             is_listed=True,
@@ -92,6 +92,18 @@ class CapLog:
 
 def format_identifier(event_id: str, version: int) -> str:
     return f"{event_id}-{version}"
+
+
+def _build_shown_alert(state: WarningState, version: AlertVersion, now: float) -> Alert:
+    """A message replaces those of all the warning's IDs, so it must withdraw no live area of another."""
+    versions = state.list_open_versions()
+    shown = version if version.alert.status == "active" and version in versions else state.latest
+    if not shown.is_live(now):
+        shown = next((item for item in versions if item.is_live(now)), shown)
+    if len(versions) == 1:
+        return shown.alert
+    area = merge_areas(*(item.alert.get_alarm_area() for item in versions))
+    return msgspec.structs.replace(shown.alert, alarm_area=area)
 
 
 def _is_news(entry: CapEntry, listed: list[CapEntry], is_live: bool) -> bool:

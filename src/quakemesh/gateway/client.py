@@ -178,7 +178,7 @@ async def subscribe(
                 version, warning_id = action.version, action.warning_id
                 subscription.extend_replay(version.alert.issued_time)
                 record = build_public_record(version.alert, warning_id)
-                is_live = version.is_live(get_uptime_s())
+                is_live = state.is_live(version, get_uptime_s())
                 alarm = planner.take_alarm_action(state, warning_id, get_uptime_s())
                 # First, so that a version on which the caller fails does not recur at each of its starts.
                 planner.record_report(action)

@@ -83,10 +83,16 @@ class AlertFrames:
     def get_frame(self, stream_format: StreamFormat, now: float) -> bytes:
         """The event type is `expired` after the deadline, so `alert` events are always live."""
         remaining_s = min(self.version.deadline - now, self.alert.expiry_time - self.alert.issued_time)
-        lifetime_s = math.floor(10 * remaining_s) / 10 if remaining_s >= 0 else -1.0
+        is_expired = remaining_s < 0 or (stream_format == "json" and self._is_ended_by_duplicate)
+        lifetime_s = -1.0 if is_expired else math.floor(10 * remaining_s) / 10
         if (cached := self._cache.get(stream_format)) is None or cached[0] != lifetime_s:
             cached = self._cache[stream_format] = lifetime_s, self._encode_frame(stream_format, lifetime_s)
         return cached[1]
+
+    @cached_property
+    def _is_ended_by_duplicate(self) -> bool:
+        """The readers of the other formats apply the cancellation themselves."""
+        return self.alert.status == "active" and self.version not in self._state.list_open_versions()
 
     @cached_property
     def _compact_record(self) -> dict[str, Any]:

@@ -13,6 +13,11 @@ class NetworkClock:
 
     def __init__(self) -> None:
         self._intervals: dict[str, OffsetInterval] = {}
+        self._isolated_urls: set[str] = set()
+
+    def set_isolated(self, url: str, is_isolated: bool) -> None:
+        """A gateway that cannot warn may have only its host's time, so it counts only if all are such."""
+        (self._isolated_urls.add if is_isolated else self._isolated_urls.discard)(url)
 
     def add_response(self, url: str, gateway_time: float, request_uptime_s: float) -> None:
         """Add a time that the gateway read after `request_uptime_s`. Only this can set the estimate back."""
@@ -37,7 +42,10 @@ class NetworkClock:
 
     def get_time(self) -> float:
         now = get_uptime_s()
-        return now + estimate_offset_s(self._intervals.values(), time.time() - now, host_vote_count=0)
+        intervals = [item for url, item in self._intervals.items() if url not in self._isolated_urls]
+        return now + estimate_offset_s(
+            intervals or self._intervals.values(), time.time() - now, host_vote_count=0
+        )
 
     def compute_deadline(self, alert: Alert) -> float:
         """Return the `get_uptime_s` at which `alert` expires."""

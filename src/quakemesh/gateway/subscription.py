@@ -275,6 +275,7 @@ class Subscription:
         if not heartbeat.network_key:
             return
         self._trust.verify_network_key(bytes.fromhex(heartbeat.network_key))
+        self.clock.set_isolated(url, not heartbeat.can_warn)
         previous = self._heartbeats.get(url)
         if previous is None:
             self.clock.add_response(url, heartbeat.time, request_uptime_s)

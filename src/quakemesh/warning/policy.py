@@ -107,9 +107,9 @@ def plan_actions(
             for kind, version in _plan_alarm(state, applied_state.alarm, position, now)
         ]
     for version in sorted(
-        state.versions, key=lambda item: (not item.is_live(now), item.alert.issued_time_ms)
+        state.versions, key=lambda item: (not state.is_live(item, now), item.alert.issued_time_ms)
     ):
-        alert, is_live = version.alert, version.is_live(now)
+        alert, is_live = version.alert, state.is_live(version, now)
         if (alert.version, is_live) > applied_state.reports.get(alert.event_id, (-1, False)):
             actions.append(Action("report", state, version, warning_id, is_live=is_live))
     if state.explanation is not None:

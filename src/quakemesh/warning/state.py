@@ -61,6 +61,10 @@ class WarningState(msgspec.Struct, frozen=True, dict=True):
         candidates = self.list_open_versions() or self.list_cancellations()
         return max(candidates, key=lambda item: (item.alert.status == "active", item.alert.issued_time_ms))
 
+    def is_live(self, version: AlertVersion, now: float) -> bool:
+        """Unlike `version.is_live`, it is false once the cancellation of a duplicate ID has ended it."""
+        return version.is_live(now) and version in self.list_open_versions()
+
     def list_cancellations(self) -> list[AlertVersion]:
         return [item for item in self.versions if item.alert.status == "cancelled"]
 

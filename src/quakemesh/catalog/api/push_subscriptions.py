@@ -27,6 +27,7 @@ from quakemesh.protocol.token_encryption import (
 
 _PATH = "/v1/push-subscriptions"
 _ITEM_PATH = _PATH + "/{id:[0-9a-f]{32}}"
+_CURSOR = r"{cursor:\d{1,18}-[0-9a-f]+}"
 _DATA_BYTES_MAX = 4096
 _PAGE_SIZE = 1000
 # IDs are hashes, so limiting each of the 4,096 prefixes bounds the table without counting all its rows.
@@ -34,6 +35,13 @@ _PREFIX_LENGTH = 3
 _PREFIX_ROW_COUNT_MAX = 5_000_000 // 16**_PREFIX_LENGTH
 
 routes = web.RouteTableDef()
+
+
+_Row = tuple[
+    Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")],
+    Annotated[str, msgspec.Meta(max_length=_DATA_BYTES_MAX)],
+]
+_Rows = Annotated[list[_Row], msgspec.Meta(max_length=_PAGE_SIZE)]
 
 
 class _PageParameters(Parameters, frozen=True):
@@ -80,13 +88,26 @@ async def list_subscriptions(request: web.Request, _body: bytes) -> web.Response
     return web.json_response([tuple(row) for row in rows], headers={"Change-Cursor": cursor})
 
 
-@routes.get(_PATH + r"/changes/{cursor:\d{1,18}-[0-9a-f]+}")
+@routes.get(f"{_PATH}/changes/{_CURSOR}")
 @_authenticate_gateway
 async def list_changes(request: web.Request, _body: bytes) -> web.Response:
-    changes = await request.app[CATALOG].read(push_changes.read_changes, request.match_info["cursor"])
-    if changes is None:
-        raise web.HTTPGone(text="the cursor is unknown; download the subscriptions again")
+    catalog, cursor = request.app[CATALOG], request.match_info["cursor"]
+    if (changes := await catalog.read(push_changes.read_changes, cursor)) is None:
+        headers = {"Lost-History": "true"} if await catalog.read(push_changes.is_lost, cursor) else {}
+        raise web.HTTPGone(headers=headers, text="the cursor is unknown; download the subscriptions again")
     return web.json_response(changes)
+
+
+@routes.put(f"{_PATH}/copies/{_CURSOR}")
+@_authenticate_gateway
+async def put_copies(request: web.Request, body: bytes) -> web.Response:
+    """Take back what a sender held at a cursor that this database has lost."""
+    try:
+        rows = msgspec.json.decode(body, type=_Rows)
+    except (ValueError, RecursionError) as error:
+        raise web.HTTPBadRequest(text=f"expected a JSON list of IDs and their data: {error}") from error
+    await request.app[CATALOG].write(_restore_subscriptions, request.match_info["cursor"], dict(rows))
+    return web.Response(status=204)
 
 
 @routes.put(_ITEM_PATH)
@@ -112,15 +133,35 @@ async def delete_subscription(request: web.Request, _body: bytes) -> web.Respons
 
 def _delete_subscription(connection: sa.Connection, subscription_id: str) -> None:
     if connection.execute(push_subscriptions.delete().filter_by(id=subscription_id)).rowcount:
-        push_changes.record_change(connection, subscription_id)
+        push_changes.record_changes(connection, [subscription_id])
+
+
+def _restore_subscriptions(connection: sa.Connection, cursor: str, copies: dict[str, str]) -> None:
+    """A copy is newer than its row, unless that has changed since the loss."""
+    statement = sa.select(push_subscriptions).where(push_subscriptions.c.id.in_(list(copies)))
+    stored = {row.id: row.data for row in connection.execute(statement)}
+    if not (changed_ids := [key for key, data in copies.items() if stored.get(key) != data]):
+        return
+    later_ids = push_changes.list_later_ids(connection, cursor, changed_ids)
+    prefixes = {key[:_PREFIX_LENGTH] for key in changed_ids}
+    full_prefixes = {item for item in prefixes if _count_rows(connection, item) >= _PREFIX_ROW_COUNT_MAX}
+    rows = [
+        (key, copies[key])
+        for key in changed_ids
+        if key not in later_ids and (key in stored or key[:_PREFIX_LENGTH] not in full_prefixes)
+    ]
+    insert_rows(connection, push_subscriptions, ("id", "data"), rows, replace=True)
+    push_changes.record_changes(connection, [key for key, _ in rows])
+
+
+def _count_rows(connection: sa.Connection, prefix: str, excluded_id: str = "") -> int:
+    column = push_subscriptions.c.id
+    statement = sa.select(sa.func.count()).where(column.between(prefix, prefix + "g"), column != excluded_id)
+    return connection.execute(statement).scalar_one()
 
 
 def _upsert_subscription(connection: sa.Connection, subscription_id: str, data: str) -> None:
-    prefix, column = subscription_id[:_PREFIX_LENGTH], push_subscriptions.c.id
-    statement = sa.select(sa.func.count()).where(
-        column.between(prefix, prefix + "g"), column != subscription_id
-    )
-    if connection.execute(statement).scalar_one() >= _PREFIX_ROW_COUNT_MAX:
+    if _count_rows(connection, subscription_id[:_PREFIX_LENGTH], subscription_id) >= _PREFIX_ROW_COUNT_MAX:
         raise web.HTTPInsufficientStorage(text="the table of push subscriptions is full")
     insert_rows(connection, push_subscriptions, ("id", "data"), [(subscription_id, data)], replace=True)
-    push_changes.record_change(connection, subscription_id)
+    push_changes.record_changes(connection, [subscription_id])

@@ -39,7 +39,12 @@ class Message:
     @property
     def is_live(self) -> bool:
         """Whether it is an alarm or a version that can still start one."""
-        return self.notice is None and self.action is not None and self.action.version.is_live(get_uptime_s())
+        action = self.action
+        return (
+            self.notice is None
+            and action is not None
+            and action.state.is_live(action.version, get_uptime_s())
+        )
 
     def compute_lifetime_s(self, network_time: float) -> float:
         """Return the time until the message is dropped. A late alarm would be a false one."""
@@ -52,6 +57,8 @@ class Message:
 
     def build_record(self) -> dict[str, Any]:
         if self.notice is not None:
-            return self.notice.build_record()
+            return self.notice.build_record() | (
+                {"warning_id": self.action.warning_id} if self.action else {}
+            )
         assert self.action is not None
         return build_public_record(self.action.version.alert, self.action.warning_id) | {"live": self.is_live}

@@ -139,7 +139,7 @@ class NtfyOutput(Output):
         action, notice = message.action, message.notice
         if notice is None:
             return action is not None and bool(self._log.list_missing_ids(action))
-        shown = self._last_events.get(_get_notice_sequence_id(message))
+        shown = self._last_events.get(self._list_notice_ids(message)[-1])
         if action is None:
             return shown is None
         claim, body = (
@@ -204,7 +204,15 @@ class NtfyOutput(Output):
     async def _publish_notice(self, message: Message, wording: Wording) -> None:
         if self._is_missing(message):
             priority = _DEFAULT_PRIORITY if message.key[0] == "operator" else _SILENT_PRIORITY
-            await self._publish_text(_get_notice_sequence_id(message), wording, priority)
+            for sequence_id in self._list_notice_ids(message):
+                await self._publish_text(sequence_id, wording, priority)
+
+    def _list_notice_ids(self, message: Message) -> list[str]:
+        """Return the sequence IDs. An explanation replaces the earlier ones under all IDs of its warning."""
+        if message.action is None:
+            return [message.message_id]
+        sequence_ids = [f"explanation-{event_id}" for event_id in sorted(message.action.state.event_ids)]
+        return [item for item in sequence_ids if item in self._last_events] or sequence_ids[:1]
 
     async def _replace_alarms(self) -> None:
         """ntfy has no expiry time, and iPhones fetch an alarm from its cache. So the server replaces it."""
@@ -269,9 +277,3 @@ class NtfyOutput(Output):
         await self._server.post_message(self._config, headers, body)
         fields = (sequence_id, wording.title, wording.body, priority)
         self._add_events([TopicEvent("message", self._server.get_time(), 0.0, *fields)])
-
-
-def _get_notice_sequence_id(message: Message) -> str:
-    """An explanation replaces the earlier one of its event."""
-    assert message.notice is not None
-    return message.message_id if message.action is None else f"explanation-{message.notice.key}"

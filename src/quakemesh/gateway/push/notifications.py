@@ -3,6 +3,7 @@
 import hashlib
 import math
 import secrets
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
 
@@ -78,9 +79,15 @@ def build_test_notification() -> Notification:
     return Notification(Rank.ALARM, 0.0, math.inf, _encode_payloads({"type": "test"}, wordings))
 
 
-def build_explanation_notification(notice: Notice, deadline: float) -> Notification:
-    """The service worker keeps the latest text. One topic for all texts would keep the last to arrive."""
+def build_explanation_notification(
+    notice: Notice, deadline: float, event_ids: Collection[str] = ()
+) -> Notification:
+    """The service worker keeps the latest text. One topic for all texts would keep the last to arrive.
+
+    `event_ids` are those of the warning, under any of which the operator may have sent an earlier text.
+    """
     fields = {"type": notice.type, "event_id": notice.key, "issued_time": notice.issued_time}
+    fields["related_ids"] = sorted(set(event_ids) - {notice.key})
     topic = hashlib.sha256(notice.message_id.encode()).hexdigest()[:32]
     return Notification(Rank.NOTICE, 0.0, deadline, _encode_payloads(fields, notice.wordings), topic)
 

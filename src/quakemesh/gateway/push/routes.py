@@ -84,7 +84,8 @@ class _Registrar:
         self._request_counters: TTLCache[str, Iterator[int]] = TTLCache(_ADDRESS_COUNT_MAX, _RATE_WINDOW_S)
         self._quota_counters: TTLCache[str, Iterator[int]] = TTLCache(_ADDRESS_COUNT_MAX, _QUOTA_WINDOW_S)
         wordings = {
-            language: Wording(texts["push_on"], "", texts["push_help"])
+            # It precedes the catalog's write, and so must not say that notifications are on.
+            language: Wording(texts["push_probe_title"], "", texts["push_probe"])
             for language, texts in load_locales().items()
         }
         self._confirmation = build_quiet_notification("confirmation", wordings, math.inf)

@@ -108,6 +108,7 @@ class PushSender:
             self._tasks.create_task(self._maintain_file())
             await self._shard.may_download.wait()
             self._tasks.create_task(self._renew_agreements())
+            self._tasks.create_task(self._delete_gone_subscriptions())
             await self._refresh_subscriptions()
 
     def build_status(self) -> OutputStatus:
@@ -141,7 +142,7 @@ class PushSender:
         logged_count = 0
         while True:
             self._must_refresh.clear()
-            await self._shard.synchronize([item.gone_endpoints for item in self._services.values()])
+            await self._shard.synchronize()
             self._adjust_services()
             if logged_count != (logged_count := self._shard.recipient_count):
                 _logger.info("push shard %d has %d subscriptions", self._shard_index, logged_count)
@@ -151,6 +152,12 @@ class PushSender:
                 await asyncio.sleep(min(interval_s, _REFRESH_INTERVAL_S_MIN))
             else:
                 await wait_for_event(self._must_refresh, interval_s)
+
+    async def _delete_gone_subscriptions(self) -> None:
+        while True:
+            await asyncio.sleep(self._config.refresh_interval_s)
+            for service in list(self._services.values()):
+                await self._shard.delete_subscriptions(service.gone_endpoints)
 
     async def _renew_agreements(self) -> None:
         """This takes a minute after a quake, and must not hold up the new subscriptions."""
@@ -209,7 +216,7 @@ class PushSender:
             # A rotation of the key signs an old explanation again, with a later time.
             issued_time = applied.explanation[0] / 1000
             deadline = get_uptime_s() + issued_time + REPLAY_DURATION_S - now
-            notification = build_explanation_notification(message.notice, deadline)
+            notification = build_explanation_notification(message.notice, deadline, action.state.event_ids)
         else:
             issued_time = applied.alarm.issued_time if applied.alarm else 0.0
             deadline = get_uptime_s() + message.compute_lifetime_s(now)

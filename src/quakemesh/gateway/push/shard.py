@@ -1,12 +1,14 @@
 """One shard's recipients: loaded from the sender's own file, then kept equal to the catalog's."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import math
 import sqlite3
+import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -19,9 +21,12 @@ from quakemesh.gateway.push.assignment import RangeRoles
 from quakemesh.gateway.push.recipients import Progress, Recipient
 from quakemesh.gateway.push.shard_file import ShardFile
 from quakemesh.gateway.push.subscriptions import (
+    INITIAL_CURSOR,
+    LostHistoryError,
     PushSubscription,
     SubscriptionStore,
     Tier,
+    compute_subscription_id,
     find_push_service,
     find_shard_index,
     get_tier,
@@ -37,12 +42,15 @@ READ_TIMEOUT_S = 5.0
 """After a read has taken this long, the download from the catalog begins beside it."""
 
 _READ_RETRY_DELAY_S = 2.0
+_CHANGE_INTERVAL_S = 1.0
+"""During a download, which takes minutes in a city, and must not hold up the new subscriptions."""
 _WRITE_INTERVAL_S = 0.5
 _WRITE_RETRY_DELAY_S = 30.0
 _TRANSACTION_PAGE_COUNT_MAX = 8
 _MESSAGE_COUNT_MAX = 256
 _FILE_ERRORS = (OSError, sqlite3.Error, msgspec.DecodeError)
 _TEMPORARY_FILE_ERRORS = (OSError, sqlite3.OperationalError)
+_CATALOG_ERRORS = (aiohttp.ClientError, TimeoutError, msgspec.DecodeError)
 _ValueT = TypeVar("_ValueT")
 _decode_subscription = msgspec.json.Decoder(PushSubscription).decode
 
@@ -65,6 +73,8 @@ class _Header(msgspec.Struct):
     shard_count: int = 0
     """That of the configuration under which the file last had the whole shard, or 0."""
     assigned_ranges: list[int] = msgspec.field(default_factory=list)
+    cursor: str | None = None
+    """The pages have the changes up to it, so a later process can tell whether the catalog has lost some."""
 
 
 class Shard:
@@ -106,6 +116,8 @@ class Shard:
         self._free_indexes: list[int] = []
         """Only those that were free at the start, since no request for their former owner can be open."""
         self._progress: dict[str, Progress] = {}
+        self._unlisted_ids: set[str] = set()
+        """During a download, those that the catalog has not yet confirmed."""
         self._changed_pages: set[int] = set()
         self._stored_header = _Header()
         self._must_replace_file = False
@@ -148,15 +160,20 @@ class Shard:
         for progress in self._progress.values():
             progress.retain_indexes(loaded)
 
-    async def synchronize(self, gone_endpoints: Iterable[set[str]]) -> None:
-        """Apply the catalog's changes, and delete `gone_endpoints` from it. Sets `catalog_error`."""
+    async def delete_subscriptions(self, endpoints: set[str]) -> None:
+        """Empty `endpoints`, unless the catalog fails. It can take minutes; run it beside `synchronize`."""
+        with contextlib.suppress(*_CATALOG_ERRORS):
+            while endpoints:
+                # The other sender of this shard deletes the same ones, in another order.
+                if compute_subscription_id(endpoint := endpoints.pop()) in self._recipients:
+                    await self._store.delete_subscription(endpoint)
+
+    async def synchronize(self) -> None:
+        """Apply the catalog's changes, and return to it what it has lost. Sets `catalog_error`."""
         try:
-            if not await self._store.apply_changes(self._merge_changes):
-                await self._download_shard()
-            for endpoints in gone_endpoints:
-                while endpoints:
-                    await self._store.delete_subscription(endpoints.pop())
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+            while not await self._apply_changes() and not await self._download_shard():
+                pass
+        except _CATALOG_ERRORS as error:
             if self.catalog_error is None:
                 _logger.warning("cannot refresh the push subscriptions: %s", describe_error(error))
             self.catalog_error = describe_error(error)
@@ -188,16 +205,46 @@ class Shard:
                 # A full or locked disk leaves the file valid, and an outdated copy is better than none.
                 self._must_replace_file |= not isinstance(error, _TEMPORARY_FILE_ERRORS)
 
-    async def _download_shard(self) -> None:
-        listed_indexes = set()
+    async def _apply_changes(self) -> bool:
+        """Return False if a download is due."""
+        try:
+            return await self._store.apply_changes(self._merge_changes)
+        except LostHistoryError:
+            await self._restore_subscriptions(self._recipients)
+            self._store.reset_cursor()
+            return False
+
+    async def _restore_subscriptions(self, ids: Collection[str]) -> None:
+        _logger.warning(
+            "the catalog has lost changes; push shard %d offers it %d copies", self._shard_index, len(ids)
+        )
+        await self._store.restore_subscriptions({key: self._recipients[key].subscription for key in ids})
+
+    async def _download_shard(self) -> bool:
+        """Return False if the catalog's history has changed meanwhile, which voids its list."""
+        self._unlisted_ids = set(self._recipients)
+        reset_count, change_time = self._store.reset_count, time.monotonic()
         async for rows in self._store.read_pages(self._ranges, self._config.shard_count):
             if self._is_loading:
                 self.is_renumbered = self._must_replace_file = True
                 self._release_unused_indexes()
-            listed_indexes.update(self._merge_rows(rows))
-        for recipient in [item for item in self._recipients.values() if item.index not in listed_indexes]:
-            self._remove_recipient(recipient)
+            self._merge_rows(rows)
+            if time.monotonic() > change_time + _CHANGE_INTERVAL_S:
+                await self._apply_changes()
+                change_time = time.monotonic()
+        is_new_catalog = self._store.cursor == INITIAL_CURSOR
+        await self._apply_changes()
+        if reset_count != self._store.reset_count:
+            return False
+        unlisted_ids = self._unlisted_ids & self._recipients.keys()
+        if unlisted_ids and is_new_catalog:
+            self._store.cursor = INITIAL_CURSOR  # It has deleted none of them, so it has lost them.
+            await self._restore_subscriptions(unlisted_ids)
+        else:
+            for key in unlisted_ids:
+                self._remove_recipient(self._recipients[key])
         self.is_complete = True
+        return True
 
     def _merge_changes(self, changes: dict[str, str | None]) -> None:
         keys = [key for key in changes if find_shard_index(key, self._config.shard_count) in self._ranges]
@@ -220,7 +267,7 @@ class Shard:
         )
         for page_index in range(header.page_count):
             recipients = await self._read_value(file, f"page {page_index}", list[Recipient])
-            if self.is_complete:
+            if self.is_complete and self._store.cursor != INITIAL_CURSOR:
                 return  # The file may have subscriptions that the catalog has deleted.
             is_complete &= recipients is not None
             if self.is_renumbered:
@@ -229,8 +276,13 @@ class Shard:
                     for item in recipients or ()
                     if item.subscription.id not in self._recipients
                 ]
+                self._unlisted_ids.update(item.subscription.id for item in recipients)
             self._add_recipients(recipients or [])
         self.is_complete |= is_complete
+        if not self.is_renumbered:
+            self._store.cursor = self._store.cursor or header.cursor
+        elif self._store.cursor == INITIAL_CURSOR:
+            self._store.reset_cursor()  # The next download returns the late pages to the empty catalog.
 
     async def _read_value(self, file: ShardFile, key: str, value_type: type[_ValueT]) -> _ValueT | None:
         """Retry a temporary error until the catalog has supplied the whole shard."""
@@ -260,7 +312,8 @@ class Shard:
             pages = list(itertools.islice(self._changed_pages, _TRANSACTION_PAGE_COUNT_MAX))
             self._changed_pages.difference_update(pages)
             is_complete = self.is_complete and not self._changed_pages
-            header = _Header(self._count_pages(), self._config.shard_count, self._assigned_ranges)
+            cursor = self._store.cursor or self._stored_header.cursor
+            header = _Header(self._count_pages(), self._config.shard_count, self._assigned_ranges, cursor)
             if not is_complete:
                 header = msgspec.structs.replace(self._stored_header, page_count=header.page_count)
             changed_progress = [item for item in self._progress.values() if not item.is_stored]
@@ -303,6 +356,7 @@ class Shard:
                     self._list_group_keys(subscription)
                     added.append(known := self._create_recipient(subscription, known))
                 indexes.append(known.index)
+                self._unlisted_ids.discard(subscription.id)
             except (msgspec.DecodeError, ValueError) as error:
                 error_counts[str(error)] += 1
         if error_counts:

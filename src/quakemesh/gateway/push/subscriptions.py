@@ -8,7 +8,7 @@ import math
 import random
 import re
 import time
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from http import HTTPStatus
 from typing import Annotated
 
@@ -19,6 +19,11 @@ from nacl.exceptions import CryptoError
 from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.push.authorization import Authorizer
 
+INITIAL_CURSOR = "0-0"
+"""That of a catalog that has never recorded a change."""
+
+_COPY_BYTES_MAX = 128 * 1024
+"""For each request, which is one transaction of the catalog. Escaping can double it."""
 _STORE_PATH = "/v1/push-subscriptions"
 _STORE_TIMEOUT_S = 10.0
 _DOWNLOAD_INTERVAL_S = 24 * 3600.0
@@ -94,13 +99,19 @@ def find_push_service(config: PushConfig, endpoint: str) -> str:
     raise ValueError("endpoint: not at a known push service")
 
 
+class LostHistoryError(Exception):
+    """The catalog has been restored or replaced, and lacks changes up to the store's cursor."""
+
+
 class SubscriptionStore:
     """Methods raise aiohttp.ClientError or TimeoutError if the catalog is unavailable."""
 
     def __init__(self, config: PushConfig) -> None:
         self._url = config.catalog_url.rstrip("/") + _STORE_PATH
         self._authorizer = Authorizer(config)
-        self._cursor: str | None = None
+        self.cursor: str | None = None
+        """The changes up to it have been passed on."""
+        self.reset_count = 0
         self._download_time = -math.inf
         self._download_interval_s = _DOWNLOAD_INTERVAL_S * random.uniform(0.5, 1.0)
 
@@ -112,31 +123,56 @@ class SubscriptionStore:
     async def delete_subscription(self, endpoint: str) -> None:
         await self._send_request("DELETE", f"/{compute_subscription_id(endpoint)}")
 
+    async def restore_subscriptions(self, subscriptions: Mapping[str, PushSubscription]) -> None:
+        """Return the copies at `cursor` to the catalog, by ID. It keeps what has changed there since."""
+        rows, size = [], 0
+        for count, key in enumerate(sorted(subscriptions), start=1):
+            rows.append((key, data := msgspec.json.encode(subscriptions[key]).decode()))
+            if (size := size + len(key) + len(data)) >= _COPY_BYTES_MAX or count == len(subscriptions):
+                await self._send_request("PUT", f"/copies/{self.cursor}", msgspec.json.encode(rows))
+                rows, size = [], 0
+
+    def reset_cursor(self) -> None:
+        """`apply_changes` then asks for `read_pages`."""
+        self.cursor, self._download_time = None, -math.inf
+        self.reset_count += 1
+
     async def read_pages(self, shard_indexes: Collection[int], shard_count: int) -> AsyncIterator[list[str]]:
-        """Yield the JSON of the subscriptions in some of `shard_count` equal ranges of IDs."""
-        self._cursor, cursor, last_id, selected = None, None, -1, set(shard_indexes)
+        """Yield the JSON of the subscriptions in some of `shard_count` equal ranges of IDs.
+
+        `apply_changes` may be called between the pages. The download is void if that resets the cursor.
+        """
+        reset_count, last_id, selected = self.reset_count, -1, set(shard_indexes)
         for shard_index in sorted(selected):
             start, end = (_ID_COUNT * index // shard_count for index in (shard_index, shard_index + 1))
             while (last_id := max(last_id, start - 1)) < end - 1:
                 query = f"?after={last_id:0{_ID_DIGIT_COUNT}x}" if last_id >= 0 else ""
                 body, page_cursor = await self._send_request("GET", query)
-                rows, cursor = msgspec.json.decode(body, type=list[tuple[_Id, str]]), cursor or page_cursor
+                rows = msgspec.json.decode(body, type=list[tuple[_Id, str]])
+                self.cursor = self.cursor or page_cursor
                 last_id = int(rows[-1][0], 16) if rows else _ID_COUNT
                 yield [data for key, data in rows if find_shard_index(key, shard_count) in selected]
-        self._cursor, self._download_time = cursor, time.monotonic()
+        if reset_count == self.reset_count:
+            self._download_time = time.monotonic()
 
     async def apply_changes(self, apply_page: Callable[[dict[str, str | None]], None]) -> bool:
-        """Pass on the JSON by ID, or None for a deletion. Return False if `read_pages` is needed instead."""
-        while self._cursor is not None and time.monotonic() < self._download_time + self._download_interval_s:
+        """Pass on the JSON by ID, or None for a deletion. Return False if `read_pages` is needed too.
+
+        Raises LostHistoryError, and then keeps the cursor for `restore_subscriptions`.
+        """
+        while self.cursor is not None:
             try:
-                body, _ = await self._send_request("GET", f"/changes/{self._cursor}")
+                body, _ = await self._send_request("GET", f"/changes/{self.cursor}")
             except aiohttp.ClientResponseError as error:
                 if error.status != HTTPStatus.GONE:
                     raise
-                return False
-            self._cursor, rows = msgspec.json.decode(body, type=tuple[str, list[tuple[_Id, str | None]]])
+                if "Lost-History" in (error.headers or ()):
+                    raise LostHistoryError from error
+                self.reset_cursor()
+                break
+            self.cursor, rows = msgspec.json.decode(body, type=tuple[str, list[tuple[_Id, str | None]]])
             if not rows:
-                return True
+                return time.monotonic() < self._download_time + self._download_interval_s
             apply_page(dict(rows))
         return False
 

@@ -138,13 +138,18 @@ function findStrongerText(warnings, message) {
   return isStronger ? { area: copy.area, body: copy.body } : {};
 }
 
-/** A gateway that has missed a correction can send the earlier text after it. */
+const listNoticeTags = ({ type, event_id, related_ids = [] }) => [event_id, ...related_ids].map((id) => [type, id].filter(Boolean).join("-"));
+
+/** A correction can name another ID of the warning. A gateway that has missed it can send the earlier text after it. */
 async function showNotice(message) {
-  const tag = [message.type, message.event_id].filter(Boolean).join("-");
+  const tags = listNoticeTags(message);
   const notices = (await loadRecord(NOTICES_KEY)) ?? [];
-  const latest = notices.find((known) => known.tag === tag && known.issued_time > message.issued_time) ?? { ...message, tag };
+  const related = notices.filter((known) => listNoticeTags(known).some((item) => tags.includes(item)));
+  const tag = related[0]?.tag ?? tags[0];
+  const latest = { ...related.reduce((newest, known) => (known.issued_time > newest.issued_time ? known : newest), message), tag };
   await self.registration.showNotification(latest.title, { body: latest.body, tag, silent: true });
-  await saveRecord(NOTICES_KEY, [latest, ...notices.filter((known) => known.tag !== tag)].slice(0, NOTICE_COUNT_MAX));
+  for (const known of related.slice(1)) for (const shown of await self.registration.getNotifications({ tag: known.tag })) shown.close();
+  await saveRecord(NOTICES_KEY, [latest, ...notices.filter((known) => !related.includes(known))].slice(0, NOTICE_COUNT_MAX));
 }
 
 /** Releases 0.1 and 0.2 stored the messages that they had shown, the newest first. */
