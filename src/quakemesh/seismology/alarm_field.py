@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity
 from quakemesh.seismology.alarm_model import (
@@ -30,6 +31,7 @@ from quakemesh.seismology.alarm_neighborhoods import (
     sample_sites,
 )
 from quakemesh.seismology.alarm_patches import PatchFinder
+from quakemesh.seismology.alarm_records import SUSTAINED_DURATION_S, SiteRecords
 from quakemesh.seismology.alarm_score import (
     ALARM_INTENSITY,
     MEASURED_GAIN,
@@ -56,9 +58,6 @@ from quakemesh.seismology.types import (
 PEAK_LEVEL_MIN = 0.12
 """A neighborhood with strong shaking always exceeds this level."""
 
-QUAKE_FREQUENCY_HZ_MAX = 8.0
-"""Strong records have a median of 4 to 7 Hz. Thunder, buses, machines and sirens are mostly faster."""
-
 _NEARBY_RADIUS_KM = 2 * QUORUM_DISTANCE_KM_MAX
 _HONEST_SITE_COUNT = FORGED_NODE_COUNT_MAX + 1
 # The first picks have the longest records. Taking them in order of receipt leaves out the late nodes.
@@ -66,12 +65,10 @@ _FIRST_PICK_COUNT, _FIRST_PICK_SHARE = 2 * _HONEST_SITE_COUNT - 1, 2 / 3
 WAVE_DURATION_S = 3.0
 # The survivors of an S wave that cuts the power of 70% of the sites still make up this share.
 MEASURED_SITE_SHARE = 0.25
-_ONSET_SITE_SHARE = 0.7
-# Thunder, a sonic boom and an electrical glitch can all be strong, but not for this long.
-_SUSTAINED_DURATION_S = 1.0
-_SUSTAINED_AMPLITUDE_M_S2 = STRONG_AMPLITUDE_M_S2 / 2
-# Faster shaking is strong from just below intensity 4.5. A near quake can have 20 Hz, so there is no limit.
-_HIGH_FREQUENCY_AMPLITUDE_M_S2 = 0.4
+# The rounding of a peak's center and radius.
+_RADIUS_MARGIN_KM = 0.15
+# Thunder can shake a few adjacent homes for seconds at 7 Hz. Soft ground in a distant quake has 2 to 5 Hz.
+_PATCH_FREQUENCY_HZ_MAX = 5.5
 _EVIDENCE_LEVEL_MIN = 0.04
 _EVIDENCE_COUNT_MAX = 256
 _CACHED_AREA_COUNT = 4
@@ -108,7 +105,7 @@ class ShakingField:
         self._arrival_times = np.full(len(site_nodes) + 1, -math.inf)
         self._values = np.zeros((len(SiteValues._fields), len(site_nodes) + 1))
         self._sites = SiteValues(*self._values)
-        self._has_onset, self._is_strong = np.zeros((2, len(site_nodes) + 1), np.bool_)
+        self._records = SiteRecords(len(site_nodes) + 1)
         self._pick_numbers = np.zeros(len(site_nodes) + 1, np.int64)
         self._pick_count = 0
         self.has_updates = False
@@ -153,9 +150,11 @@ class ShakingField:
             self._add_evidence(observation)
         self._patches.add_observation(site, observation)
         interval_s = arrival_time - arrival_times[site]
-        if interval_s > _SUSTAINED_DURATION_S:
+        if interval_s > SUSTAINED_DURATION_S:
             self._start_pick(site, observation)
-        elif not interval_s >= -_SUSTAINED_DURATION_S:
+        if observation.peak_amplitude >= STRONG_AMPLITUDE_M_S2:
+            self._records.add_amplitudes(site, observation, self.has_updates)
+        if not interval_s >= -SUSTAINED_DURATION_S:
             return None
         if (duration_s := observation.duration_s) >= durations_s[site]:
             durations_s[site], frequencies_hz[site] = duration_s, observation.frequency_hz
@@ -169,8 +168,6 @@ class ShakingField:
             levels[site] = level
         if observation.peak_amplitude > amplitudes[site]:
             amplitudes[site] = observation.peak_amplitude
-        if amplitudes[site] >= STRONG_AMPLITUDE_M_S2 and self._is_sustained(observation, amplitudes[site]):
-            self._is_strong[site] = True
         return site
 
     def set_live(self, node_indexes: IndexArray, is_live: BoolArray) -> None:
@@ -231,8 +228,16 @@ class ShakingField:
             priorities[index] = 0.0
         return peaks
 
+    def has_patch_sites(self, start_time: float) -> bool:
+        return self._patches.has_strong_sites(start_time)
+
     def find_patches(
-        self, now: float, start_time: float, area: AlarmArea, count_max: int = 16
+        self,
+        now: float,
+        start_time: float,
+        area: AlarmArea,
+        count_max: int = 16,
+        is_lasting: BoolArray | None = None,
     ) -> list[ShakingPeak]:
         """Return peaks for the patches that `area` does not alarm, from the picks since `start_time`."""
         self._patches.discard_picks_after(now + WAVE_DURATION_S)
@@ -240,7 +245,29 @@ class ShakingField:
             return []
         is_live, has_pick = self.find_live_sites(), self._arrival_times >= start_time
         required_counts = _count_shaken_sites((is_live | has_pick)[self._neighborhoods].sum(axis=1))
-        return self._patches.find_patches(area, start_time, has_pick, is_live, required_counts, count_max)
+        return self._patches.find_patches(
+            area, start_time, has_pick, is_live, required_counts, count_max, is_lasting
+        )
+
+    def find_lasting_patches(self, now: float, area: AlarmArea, count_max: int = 16) -> list[ShakingPeak]:
+        """Return the patches whose shaking is so long and slow that it counts as strong without an event."""
+        is_lasting = self._records.find_lasting_sites(_PATCH_FREQUENCY_HZ_MAX)
+        is_lasting &= now - self._arrival_times < PICK_AGE_S_MAX
+        if np.count_nonzero(is_lasting) < QUORUM_SITE_COUNT:
+            return []
+        sites, peaks = np.flatnonzero(is_lasting), []
+        for peak in self.find_patches(now, now - PICK_AGE_S_MAX, area, count_max, is_lasting):
+            nearest = sites[self._compute_distances_km(peak)[sites].argsort()[:QUORUM_SITE_COUNT]]
+            strong_time = float(compute_median(self._records.strong_times[nearest]))
+            peaks.append(replace(peak, is_strong=True, strong_delay_s=strong_time - peak.arrival_time))
+        return peaks
+
+    def has_lasting_shaking(self, peak: ShakingPeak, now: float) -> bool:
+        """Return whether half of the picking sites of `peak` have lasting shaking of intensity 4.5."""
+        sites = np.flatnonzero(self._compute_distances_km(peak) <= peak.radius_km + _RADIUS_MARGIN_KM)
+        sites = sites[now - self._arrival_times[sites] < PICK_AGE_S_MAX]
+        lasting_count = int(np.count_nonzero(self._records.find_lasting_sites()[sites]))
+        return lasting_count >= max(QUORUM_SITE_COUNT, len(sites) / 2)
 
     def find_live_sites(self) -> BoolArray:
         is_working = self._is_node_live | self._is_node_late
@@ -287,7 +314,7 @@ class ShakingField:
         )
         inputs = compute_onset_inputs(picks, has_pick, first_picks.ranks, levels, self._radii_km[rows])
         # Thunder and sonic booms reach such levels too, so only lasting shaking is expected to grow.
-        is_lasting = self._is_strong[strongest.sites].sum(axis=1) >= strongest.ranks
+        is_lasting = self._records.is_strong[strongest.sites].sum(axis=1) >= strongest.ranks
         return inputs, np.where(is_lasting, MEASURED_GAIN * levels, levels)
 
     def list_observations(self, peak: ShakingPeak, start_time: float) -> list[Observation]:
@@ -299,10 +326,16 @@ class ShakingField:
         nearby = [observations[index] for index in np.flatnonzero(distances_km <= QUORUM_DISTANCE_KM_MAX)]
         return sorted(nearby, key=lambda item: item.arrival_time)
 
+    def _compute_distances_km(self, peak: ShakingPeak) -> FloatArray:
+        east_km, north_km = self._projection.to_km(peak.latitude, peak.longitude)
+        distances_km: FloatArray = np.abs(self._points - complex(float(east_km), float(north_km)))
+        return distances_km
+
     def _start_pick(self, site: int, observation: Observation) -> None:
-        self._arrival_times[site], self._has_onset[site] = observation.arrival_time, observation.has_onset
+        self._arrival_times[site] = observation.arrival_time
+        self._records.add_pick(site, observation)
         self._pick_count += 1
-        self._pick_numbers[site], self._values[:, site], self._is_strong[site] = self._pick_count, 0.0, False
+        self._pick_numbers[site], self._values[:, site] = self._pick_count, 0.0
         self._sites.first_peak[site] = observation.first_amplitude or observation.peak_amplitude
         self._sites.is_s_wave[site] = observation.phase_hint is PhaseHint.S
 
@@ -312,16 +345,6 @@ class ShakingField:
         self._observations.move_to_end(key)
         if len(self._observations) > _EVIDENCE_COUNT_MAX:
             self._observations.popitem(last=False)
-
-    def _is_sustained(self, observation: Observation, amplitude: float) -> bool:
-        return not self.has_updates or (
-            observation.duration_s >= _SUSTAINED_DURATION_S
-            and observation.recent_amplitude >= _SUSTAINED_AMPLITUDE_M_S2
-            and (
-                observation.frequency_hz <= QUAKE_FREQUENCY_HZ_MAX
-                or amplitude >= _HIGH_FREQUENCY_AMPLITUDE_M_S2
-            )
-        )
 
     def _find_unalarmed(self, area: AlarmArea) -> BoolArray:
         if area not in self._unalarmed_anchors:
@@ -333,33 +356,36 @@ class ShakingField:
         self, sites: IndexArray, deciding_sites: IndexArray, level: float, is_live: BoolArray, now: float
     ) -> tuple[ShakingPeak, complex]:
         """Return the peak and its center. The picks of an earlier wave than the deciding ones are ignored."""
-        deciding_times = self._arrival_times[deciding_sites]
-        in_wave = self._arrival_times[sites] >= deciding_times.min()
+        records, arrival_time = self._records, float(compute_median(self._arrival_times[deciding_sites]))
+        in_wave = self._arrival_times[sites] >= records.start_times[deciding_sites].min()
         points = self._points[unite_indexes(sites[in_wave | is_live[sites]], deciding_sites)]
         center = complex(points.mean())
         latitude, longitude = map(float, self._projection.to_degrees(center.real, center.imag))
         wave_sites = unite_indexes(sites[in_wave], deciding_sites)
         rank = max(min(len(deciding_sites), _HONEST_SITE_COUNT), math.ceil(len(wave_sites) / 2))
+        is_strong = self._has_strong_shaking(sites, sites[in_wave], center, is_live, now)
+        strong_times = records.strong_times[wave_sites[records.is_strong[wave_sites]]]
         peak = ShakingPeak(
             round(latitude, 3),
             round(longitude, 3),
             round(float(np.abs(points - center).max()), 1),
             level,
-            np.sort(self._sites.peak[wave_sites]).item(-rank),
-            float(compute_median(deciding_times)),
-            self._has_strong_shaking(sites, sites[in_wave], center, is_live, now),
-            bool(np.count_nonzero(self._has_onset[wave_sites]) >= _ONSET_SITE_SHARE * len(wave_sites)),
+            np.sort(np.maximum(self._sites.peak[wave_sites], records.peaks[wave_sites])).item(-rank),
+            arrival_time,
+            is_strong,
+            float(compute_median(strong_times)) - arrival_time if is_strong else 0.0,
         )
         return peak, center
 
     def _has_strong_shaking(
         self, sites: IndexArray, wave_sites: IndexArray, center: complex, is_live: BoolArray, now: float
     ) -> bool:
-        if (strong_count := np.count_nonzero(self._is_strong[wave_sites])) < QUORUM_SITE_COUNT:
+        is_strong = self._records.is_strong
+        if (strong_count := np.count_nonzero(is_strong[wave_sites])) < QUORUM_SITE_COUNT:
             return False
         ages_s = now - self._arrival_times
-        is_counted = is_live | (self._is_strong & (ages_s < PICK_AGE_S_MAX))
-        is_ready = is_counted & (self._is_strong | (ages_s >= _SUSTAINED_DURATION_S))
+        is_counted = is_live | (is_strong & (ages_s < PICK_AGE_S_MAX))
+        is_ready = is_counted & (is_strong | (ages_s >= SUSTAINED_DURATION_S))
         ready_count = np.count_nonzero(is_ready[wave_sites])
         if 2 * strong_count < ready_count or strong_count < _count_shaken_sites(is_counted[sites].sum()):
             return False

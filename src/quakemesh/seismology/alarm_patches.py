@@ -1,7 +1,7 @@
 """Finds *patches*: a few adjacent sites, on soft ground for example, that shake strongly among weaker ones.
 
 A patch is too small to raise a neighborhood's level, and a bus or stolen keys can supply its sites. So it
-proves no quake, counts only where the neighborhood feels one, and alarms only the smallest zone.
+counts only where the neighborhood feels a quake, and alarms only the smallest zone.
 """
 
 import math
@@ -61,10 +61,12 @@ class PatchFinder:
         is_live: BoolArray,
         required_counts: IndexArray,
         count_max: int,
+        is_lasting: BoolArray | None,
     ) -> list[ShakingPeak]:
         """Return peaks for the patches that `area` does not alarm, from the picks since `start_time`.
 
-        `required_counts` has the number of sites that must feel the quake in each neighborhood.
+        `required_counts` has the number of sites that must feel the quake in each neighborhood. If given,
+        `is_lasting` has the only sites that count as strong.
         """
         is_felt = self._felt_times >= start_time
         sites = np.flatnonzero((is_felt | ~is_live)[:-1])
@@ -72,6 +74,8 @@ class PatchFinder:
         neighbors = self._get_neighbors(sites)
         is_counted = has_pick[neighbors] & (has_pick[neighbors].cumsum(axis=1) <= _PATCH_SITE_COUNT)
         is_strong = is_counted & (self._strong_times[neighbors] >= start_time)
+        if is_lasting is not None:
+            is_strong &= is_lasting[neighbors]
         is_patch = is_strong.sum(axis=1) >= np.maximum(is_counted.sum(axis=1) / 2, QUORUM_SITE_COUNT)
         times = np.where(is_strong, self._strong_times[neighbors], math.inf).min(axis=1)[is_patch]
         sites, anchors = sites[is_patch], self._points[self._neighborhoods[:, 0]]

@@ -8,6 +8,9 @@ from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_HORIZONTAL_SOI
 from quakemesh.seismology.tracking.solutions import get_onset
 from quakemesh.seismology.types import SEPARATION_MS_MAX, Observation, ShakingPeak, Solution
 
+PICK_SPREAD_S = 5.0
+"""The picks of one wave in a neighborhood are within this time of their median."""
+
 _DISTANCE_KM = 15.0
 _DEPTH_KM = 10.0
 _MAGNITUDE_UNCERTAINTY = 1.0
@@ -24,10 +27,18 @@ def estimate_nearby_magnitude(peak: ShakingPeak) -> float:
 def estimate_nearby_source(
     peak: ShakingPeak, observations: Sequence[Observation], earlier: Sequence[Solution]
 ) -> Solution:
-    """`observations` are the picks around `peak`, in order of arrival. `earlier` are other quakes."""
+    """`observations` are the picks around `peak`, in order of arrival. `earlier` are other quakes.
+
+    The result is marked as separate from those, so that none of them absorbs it.
+    """
     latitude, longitude = round(peak.latitude, 2), round(peak.longitude, 2)
-    onset_time = observations[0].arrival_time
-    interval_s = min((onset_time - get_onset(solution).time for solution in earlier), default=0.0)
+    onset_times = [time for item in earlier if (time := get_onset(item).time) < peak.last_time]
+    onset_time = max(
+        observations[0].arrival_time,
+        peak.arrival_time - PICK_SPREAD_S,
+        min(max(onset_times, default=0.0) + PICK_SPREAD_S, peak.last_time),
+    )
+    interval_s = min((onset_time - time for time in onset_times), default=0.0)
     return Solution(
         onset_time - _DEPTH_KM / P_VELOCITY_KM_S,
         latitude,

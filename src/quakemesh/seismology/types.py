@@ -134,8 +134,10 @@ class ShakingPeak(msgspec.Struct, frozen=True, array_like=True):
     """The `level` and `peak_amplitude` that most picking sites within `radius_km` of a position have reached.
 
     `arrival_time` is the median of their picks. `is_strong` means that the measured shaking is at the alarm's
-    level, at more sites than noise or stolen keys explain, and so proves a quake without the detector. Unless
-    it `has_onset`, it has grown slowly out of earlier shaking.
+    level, at more sites than noise or stolen keys explain, and so proves a quake without the detector. It
+    has been strong since `strong_delay_s` after `arrival_time`, which is negative if it preceded those picks.
+
+    The alarm of `finished_event_id` had ended by then, so it and all earlier events cannot sound for it.
     """
 
     latitude: Annotated[float, msgspec.Meta(ge=-90, le=90)]
@@ -145,7 +147,20 @@ class ShakingPeak(msgspec.Struct, frozen=True, array_like=True):
     peak_amplitude: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
     arrival_time: Annotated[float, msgspec.Meta(ge=0, le=2**37)]
     is_strong: bool = False
-    has_onset: bool = True
+    strong_delay_s: Annotated[float, msgspec.Meta(ge=-(2**37), le=2**37)] = 0.0
+    finished_event_id: Annotated[str, msgspec.Meta(max_length=32)] = ""
+
+    @property
+    def strong_time(self) -> float:
+        return self.arrival_time + self.strong_delay_s
+
+    @property
+    def first_time(self) -> float:
+        return min(self.arrival_time, self.strong_time)
+
+    @property
+    def last_time(self) -> float:
+        return max(self.arrival_time, self.strong_time)
 
 
 class Solution(msgspec.Struct, frozen=True, array_like=True):

@@ -7,7 +7,13 @@ from typing import NamedTuple
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from quakemesh.mesh.roles.shaking_events import RENEWAL_LIFE_S, can_alarm, list_open_alerts, select_alert
+from quakemesh.mesh.roles.shaking_events import (
+    RENEWAL_LIFE_S,
+    can_alarm,
+    list_open_alerts,
+    needs_renewal,
+    select_alert,
+)
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.alarm_area import AlarmArea, merge_areas
@@ -91,9 +97,10 @@ class AreaPlanner:
 
     def widen_alert(self, alert: Alert, shaking: Sequence[Shaking], now: float) -> tuple[Alert, Gain]:
         """Return `alert` with the zones that add to its area, and later evidence if it expires soon."""
-        area, total_gain, added = alert.get_alarm_area(), Gain.NONE, []
+        area, total_gain, added = alert.get_alarm_area(), Gain.NONE, list[Shaking]()
         for item in shaking:
-            if gain := self._coverage.measure_gain(area, item.zone, item.peak.radius_km):
+            live_area = b"" if needs_renewal(alert, item.peak) and not added else area
+            if gain := self._coverage.measure_gain(live_area, item.zone, item.peak.radius_km):
                 area, total_gain = merge_areas(area, item.zone), max(total_gain, gain)
                 added.append(item)
                 if len(added) == _ADDED_ZONE_COUNT_MAX:

@@ -98,12 +98,14 @@ def _corroborate_peaks(reports: Sequence[ShakingReport]) -> Iterator[ShakingPeak
         )
         if matches:
             other = items[matches[0]][0]
+            arrival_time = min(peak.arrival_time, other.arrival_time)
             yield replace(
                 peak,
                 radius_km=min(peak.radius_km, other.radius_km + _POSITION_TOLERANCE_KM),
                 level=min(peak.level, other.level),
                 peak_amplitude=min(peak.peak_amplitude, other.peak_amplitude),
-                arrival_time=min(peak.arrival_time, other.arrival_time),
+                arrival_time=arrival_time,
                 is_strong=peak.is_strong and other.is_strong,
-                has_onset=peak.has_onset and other.has_onset,
+                strong_delay_s=min(peak.strong_time, other.strong_time) - arrival_time,
+                finished_event_id=min(peak.finished_event_id, other.finished_event_id),
             )

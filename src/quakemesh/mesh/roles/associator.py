@@ -156,7 +156,7 @@ class Associator(RoleMachine):
 
     def inherit_state(self, previous: Self) -> None:
         self._view.inherit_state(previous._view)
-        self._tracks = previous._tracks
+        self._tracks, self._shaking.history = previous._tracks, previous._shaking.history
         for track in self._tracks:
             # The proposals were discarded with their route, and their evidence may no longer be valid.
             track.proposed_solution, track.proposed_time = None, -math.inf

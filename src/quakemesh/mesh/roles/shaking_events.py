@@ -2,13 +2,12 @@
 
 import math
 from collections.abc import Iterable
-from operator import itemgetter
 
 from quakemesh.protocol.alerts import Alert
 from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity
-from quakemesh.seismology.alarm_score import ALARM_INTENSITY
+from quakemesh.seismology.alarm_score import ALARM_INTENSITY, PATCH_AMPLITUDE_M_S2
 from quakemesh.seismology.geometry import compute_distance_km
-from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S
+from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S, compute_intensity
 from quakemesh.seismology.tracking.solutions import get_onset
 from quakemesh.seismology.types import ShakingPeak, Solution
 
@@ -21,6 +20,8 @@ RENEWAL_LIFE_S = 8.0
 _OPEN_DURATION_S = 120.0
 _DELIVERY_MARGIN_S = 2.0
 _EARLY_MARGIN_S, _LATE_MARGIN_S = 2.0, 3.0
+# Shaking that exceeds the forecast of a cancelled event by this much is more than its operator knew of.
+_CANCELLED_INTENSITY_RISE_MAX = 2.0
 
 
 def list_open_alerts(alerts: Iterable[Alert], now: float) -> list[Alert]:
@@ -39,24 +40,51 @@ def get_latest_area(alerts: Iterable[Alert]) -> AlarmArea:
 
 
 def select_alert(peak: ShakingPeak, open_alerts: Iterable[Alert], now: float) -> Alert | None:
-    """Return the latest quake whose waves explain the picks of `peak`.
+    """Return the event whose ID `peak` alarms under. Strong shaking that gets none needs a new event.
 
-    Failing that, strong shaking goes to the event that has alarmed its position most, so that it sounds once.
-    A new onset after the expiry of that alarm must sound again, and so gets no such event.
+    That is the latest quake whose waves explain the picks. Failing that, strong shaking goes to an event that
+    can still sound for it: one that alarms its position if possible, so that it sounds once, and a live one.
     """
     alerts = sorted(open_alerts, key=lambda alert: get_onset(alert.solution).time, reverse=True)
     if explaining := next((alert for alert in alerts if _explains_peak(alert.solution, peak)), None):
-        return explaining if peak.is_strong or can_alarm(explaining, now) else None
-    if not peak.is_strong or now - peak.arrival_time < DETECTOR_TIMEOUT_S:
+        is_measured = peak.is_strong or peak.peak_amplitude >= PATCH_AMPLITUDE_M_S2
+        return explaining if is_measured or can_alarm(explaining, now) else None
+    if not peak.is_strong or now - peak.first_time < DETECTOR_TIMEOUT_S:
         return None
-    intensities = [
-        (float(compute_area_intensity(alert.get_alarm_area(), peak.latitude, peak.longitude)), alert)
-        for alert in alerts
-    ]
-    alarmed = [alert for intensity, alert in intensities if intensity >= ALARM_INTENSITY]
-    if alarmed and peak.has_onset and all(alert.expiry_time < peak.arrival_time for alert in alarmed):
-        return None
-    return max(intensities, key=itemgetter(0), default=(0.0, None))[1]
+
+    def rank_alert(alert: Alert) -> tuple[bool, float, float]:
+        intensity = _compute_forecast(alert, peak)
+        return intensity >= ALARM_INTENSITY, min(alert.expiry_time, peak.last_time), intensity
+
+    return max(
+        (item for item in alerts if item.event_id > peak.finished_event_id), key=rank_alert, default=None
+    )
+
+
+def needs_renewal(alert: Alert, peak: ShakingPeak) -> bool:
+    """Return whether `peak` is strong shaking after the expiry of `alert`, which therefore covers none."""
+    return peak.is_strong and peak.last_time > alert.expiry_time
+
+
+def is_peak_cancelled(peak: ShakingPeak, alerts: Iterable[Alert], now: float) -> bool:
+    """Return whether `peak` is the shaking of a cancelled event, and no open one explains it.
+
+    Two of three signs must agree: the event's waves explain it, the event alarmed for about that intensity,
+    and the event was still in force during it.
+    """
+    alerts = [alert for alert in alerts if not alert.drill]
+    for alert in alerts:
+        if alert.status == "cancelled" and abs(now - alert.issued_time) < _OPEN_DURATION_S:
+            intensity = float(compute_intensity(max(peak.peak_amplitude, PATCH_AMPLITUDE_M_S2)))
+            signs = (
+                _explains_peak(alert.solution, peak),
+                _compute_forecast(alert, peak)
+                >= max(ALARM_INTENSITY, intensity - _CANCELLED_INTENSITY_RISE_MAX),
+                peak.last_time <= min(alert.issued_time, alert.expiry_time),
+            )
+            if sum(signs) >= 2:
+                return not any(_explains_peak(item.solution, peak) for item in list_open_alerts(alerts, now))
+    return False
 
 
 def can_alarm(alert: Alert, now: float) -> bool:
@@ -69,6 +97,10 @@ def get_earliest_pick_time(solution: Solution) -> float:
     return solution.origin_time - _EARLY_MARGIN_S
 
 
+def _compute_forecast(alert: Alert, peak: ShakingPeak) -> float:
+    return float(compute_area_intensity(alert.get_alarm_area(), peak.latitude, peak.longitude))
+
+
 def _explains_peak(solution: Solution, peak: ShakingPeak) -> bool:
     distance_km = compute_distance_km(solution.latitude, solution.longitude, peak.latitude, peak.longitude)
     path_km = math.hypot(distance_km, solution.depth_km) + peak.radius_km
@@ -77,4 +109,5 @@ def _explains_peak(solution: Solution, peak: ShakingPeak) -> bool:
     onset_km = compute_distance_km(onset.latitude, onset.longitude, peak.latitude, peak.longitude)
     start_time = onset.time - float(onset_km) / P_VELOCITY_KM_S - _EARLY_MARGIN_S
     end_time = max(onset.time, solution.origin_time + path_km / S_VELOCITY_KM_S) + _LATE_MARGIN_S
-    return max(start_time, get_earliest_pick_time(solution)) <= peak.arrival_time <= end_time
+    start_time = max(start_time, get_earliest_pick_time(solution))
+    return start_time <= peak.arrival_time <= end_time or start_time <= peak.first_time <= end_time

@@ -4,34 +4,36 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from quakemesh.mesh.consensus.event_merging import KnownEvent, match_event
 from quakemesh.mesh.roles.shaking_events import (
     DETECTOR_TIMEOUT_S,
     RENEWAL_LIFE_S,
-    can_alarm,
     get_earliest_pick_time,
     get_latest_area,
+    is_peak_cancelled,
     list_open_alerts,
+    needs_renewal,
     select_alert,
 )
+from quakemesh.mesh.roles.shaking_history import AlarmHistory
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.messages import SHAKING_PEAK_COUNT_MAX
 from quakemesh.seismology.alarm_area import AlarmArea, merge_areas
 from quakemesh.seismology.alarm_coverage import AlarmCoverage, Gain
-from quakemesh.seismology.alarm_field import (
-    PEAK_LEVEL_MIN,
-    QUAKE_FREQUENCY_HZ_MAX,
-    ShakingField,
-)
+from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, ShakingField
 from quakemesh.seismology.alarm_rule import forecast_shaking_area
-from quakemesh.seismology.alarm_score import STRONG_AMPLITUDE_M_S2
-from quakemesh.seismology.alarm_source import estimate_nearby_source
-from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
+from quakemesh.seismology.alarm_source import PICK_SPREAD_S, estimate_nearby_source
+from quakemesh.seismology.quorum import select_quorum
+from quakemesh.seismology.tracking.events import is_same_quake
 from quakemesh.seismology.types import (
     LEVEL_MAX,
     PICK_AGE_S_MAX,
     Detection,
     Observation,
     ShakingPeak,
+    Solution,
     StationTable,
 )
 
@@ -39,11 +41,6 @@ _URGENT_INTERVAL_S = 0.05
 _REPETITION_INTERVAL_S = 0.5
 _INTERVAL_S = 1.0
 _RISE_RATIO_MIN = 1.2
-# Intensity V. Below it, a quake that the detector refuses is no likelier than a blast or a long roll of
-# thunder.
-_UNDETECTED_AMPLITUDE_M_S2_MIN = 0.6
-_LASTING_DURATION_S = 2.0
-_PICK_SPREAD_S = 5.0
 _EVIDENCE_LIFE_S_MIN = 4.0
 
 
@@ -61,7 +58,9 @@ class ShakingReview(NamedTuple):
 
 class ShakingMonitor:
     def __init__(self, stations: StationTable) -> None:
+        self._stations = stations
         self._coverage = AlarmCoverage(stations)
+        self.history = AlarmHistory()
         self._reported_levels: tuple[float, ...] = ()
         self._reported_area: AlarmArea = b""
         self._reported_time = self._reviewed_time = -math.inf
@@ -69,8 +68,12 @@ class ShakingMonitor:
     def review_field(
         self, field: ShakingField, alerts: Sequence[Alert], detections: Sequence[Detection], now: float
     ) -> ShakingReview:
-        """`alerts` has the current version of each known event, and `detections` are the detector's."""
+        """`alerts` has the current version of each known event, and `detections` are the detector's.
+
+        Each strong peak that no live version covers is either reported for an event, or starts a new one.
+        """
         open_alerts = list_open_alerts(alerts, now)
+        self.history.set_alerts(open_alerts)
         area = get_latest_area(open_alerts)
         # Until the first version, the review runs with each evaluation, so that it delays nothing.
         interval_s = _URGENT_INTERVAL_S if area else 0.0
@@ -79,33 +82,34 @@ class ShakingMonitor:
         if self._reviewed_time <= now < self._reviewed_time + interval_s:
             return ShakingReview(next_time=self._reviewed_time + interval_s)
         areas = [area, *(alert.get_alarm_area() for alert in open_alerts if alert.is_live(now))]
-        peaks = field.find_peaks(now, PEAK_LEVEL_MIN, SHAKING_PEAK_COUNT_MAX, areas)
-        patches = self._find_patches(field, peaks, open_alerts, now)
+        peaks = self._mark_peaks(field.find_peaks(now, PEAK_LEVEL_MIN, SHAKING_PEAK_COUNT_MAX, areas))
+        patches = self._mark_peaks(self._find_patches(field, peaks, open_alerts, now))
         if peaks := peaks + patches:
             self._reviewed_time = now
-        # An operator's cancellation is final for the shaking that preceded it.
-        cancelled_times = [alert.issued_time for alert in alerts if alert.status == "cancelled"]
-        start_time = max((time for time in cancelled_times if time <= now), default=-math.inf)
-        if not (peaks := [peak for peak in peaks if peak.arrival_time > start_time]):
+        if not (peaks := [peak for peak in peaks if not is_peak_cancelled(peak, alerts, now)]):
             return ShakingReview()
-        is_detected = any(not item.solution.is_refuted for item in detections)
         detection: Detection | None = None
         gains: dict[ShakingPeak, Gain] = {}
         renewing_observations: Sequence[Observation] = ()
         for peak in peaks:
-            if peak in patches and now < peak.arrival_time + DETECTOR_TIMEOUT_S:
+            if peak in patches and now < peak.first_time + DETECTOR_TIMEOUT_S:
                 # In a large quake, a version for a patch would only delay the one that alarms widely.
                 gains[peak] = Gain.NONE
                 continue
             if (alert := select_alert(peak, open_alerts, now)) is None:
-                detection = detection or (
-                    None if is_detected else _detect_quake(field, peak, open_alerts, now)
-                )
+                unpublished = _list_unpublished_solutions(detections, alerts)
+                # Just after another quake, strong shaking needs no further proof.
+                if peak.is_strong and (
+                    open_alerts or peak in patches or field.has_lasting_shaking(peak, now)
+                ):
+                    detection = detection or self._detect_quake(field, peak, alerts, unpublished, now)
                 # The first version of a quake that is being proposed should already have its area.
-                is_proposed = detection is not None or (is_detected and not open_alerts)
+                is_proposed = detection is not None or (unpublished and not open_alerts)
                 gains[peak] = Gain.WIDENS if is_proposed else Gain.NONE
                 continue
-            gains[peak] = self._measure_gain(alert.get_alarm_area(), peak)
+            gains[peak] = self._measure_gain(
+                b"" if needs_renewal(alert, peak) else alert.get_alarm_area(), peak
+            )
             if gains[peak] and not renewing_observations and not alert.is_live(now + RENEWAL_LIFE_S):
                 expiry_time = max(alert.expiry_time, now) + _EVIDENCE_LIFE_S_MIN
                 renewing_observations = field.list_observations(peak, expiry_time - PICK_AGE_S_MAX)
@@ -113,7 +117,7 @@ class ShakingMonitor:
         del due_peaks[SHAKING_PEAK_COUNT_MAX:]
         if not due_peaks:
             waiting = (peak for peak in peaks if peak.is_strong or peak in patches)
-            deadlines = (peak.arrival_time + DETECTOR_TIMEOUT_S for peak in waiting)
+            deadlines = (peak.first_time + DETECTOR_TIMEOUT_S for peak in waiting)
             return ShakingReview(next_time=min((time for time in deadlines if time > now), default=math.inf))
         levels, interval_s = tuple(peak.level for peak in due_peaks), _INTERVAL_S
         if gains[due_peaks[0]] is Gain.WIDENS:
@@ -128,25 +132,60 @@ class ShakingMonitor:
             now + max(interval_s, _REPETITION_INTERVAL_S),
         )
 
+    def _mark_peaks(self, peaks: Sequence[ShakingPeak]) -> list[ShakingPeak]:
+        return [
+            replace(peak, finished_event_id=self.history.find_finished_event_id(peak))
+            if peak.is_strong
+            else peak
+            for peak in peaks
+        ]
+
     def _find_patches(
         self, field: ShakingField, peaks: Sequence[ShakingPeak], open_alerts: Sequence[Alert], now: float
     ) -> list[ShakingPeak]:
         """Return the patches that neither an alert nor the `peaks` that will widen it alarm."""
-        patches = []
+        if not field.has_patch_sites(now - PICK_AGE_S_MAX):
+            return []
+        patches: list[ShakingPeak] = []
+        live_areas = [forecast_shaking_area(peak) for peak in peaks if peak.is_strong and open_alerts]
         for alert in open_alerts:
-            if can_alarm(alert, now):
-                area = alert.get_alarm_area()
-                zones = [
-                    forecast_shaking_area(peak)
-                    for peak in peaks
-                    if select_alert(peak, open_alerts, now) is alert
-                    and self._measure_gain(area, peak) is Gain.WIDENS
-                ]
-                start_time = get_earliest_pick_time(alert.solution)
-                patches += field.find_patches(
-                    now, start_time, merge_areas(area, *zones), SHAKING_PEAK_COUNT_MAX
-                )
-        return patches
+            area = alert.get_alarm_area()
+            zones = [
+                forecast_shaking_area(peak)
+                for peak in peaks
+                if select_alert(peak, open_alerts, now) is alert
+                and self._measure_gain(area, peak) is Gain.WIDENS
+            ]
+            area, start_time = merge_areas(area, *zones), get_earliest_pick_time(alert.solution)
+            patches += [
+                patch
+                for patch in field.find_patches(now, start_time, area, SHAKING_PEAK_COUNT_MAX)
+                if now - patch.arrival_time < PICK_AGE_S_MAX
+                and select_alert(patch, open_alerts, now) is alert
+            ]
+            live_areas += [area] if alert.is_live(now) else []
+        return patches or field.find_lasting_patches(now, merge_areas(*live_areas), SHAKING_PEAK_COUNT_MAX)
+
+    def _detect_quake(
+        self,
+        field: ShakingField,
+        peak: ShakingPeak,
+        alerts: Sequence[Alert],
+        unpublished: Sequence[Solution],
+        now: float,
+    ) -> Detection | None:
+        """Return a new event for `peak`, unless the detector proposes one among `unpublished`."""
+        if not field.has_updates or now - peak.first_time < DETECTOR_TIMEOUT_S:
+            return None
+        fresh = field.list_observations(peak, now + _EVIDENCE_LIFE_S_MIN - PICK_AGE_S_MAX)
+        observations = [item for item in fresh if item.arrival_time >= peak.arrival_time - PICK_SPREAD_S]
+        # The picks of slowly growing shaking coincide only now and then.
+        if not (observations := observations if select_quorum(self._stations, observations) else fresh):
+            return None
+        solution = estimate_nearby_source(peak, observations, [alert.solution for alert in alerts])
+        if any(is_same_quake(other, solution) for other in unpublished):
+            return None
+        return Detection(solution, tuple(observations))
 
     def _measure_gain(self, area: AlarmArea, peak: ShakingPeak) -> Gain:
         return self._coverage.measure_gain(area, forecast_shaking_area(peak), peak.radius_km)
@@ -159,27 +198,6 @@ class ShakingMonitor:
         return previous_level < min(_RISE_RATIO_MIN * previous_level + 1e-9, LEVEL_MAX) <= max(levels)
 
 
-def _is_lasting(observations: Sequence[Observation]) -> bool:
-    """Return whether most nodes still shook after an air wave would have passed, at a quake's frequency."""
-    records = [item for item in observations if item.duration_s >= _LASTING_DURATION_S]
-    nodes = {
-        item.node_index
-        for item in records
-        if item.recent_amplitude >= STRONG_AMPLITUDE_M_S2 and 0 < item.frequency_hz <= QUAKE_FREQUENCY_HZ_MAX
-    }
-    return len(nodes) >= max(QUORUM_NODE_COUNT, len({item.node_index for item in records}) / 2)
-
-
-def _detect_quake(
-    field: ShakingField, peak: ShakingPeak, open_alerts: Sequence[Alert], now: float
-) -> Detection | None:
-    """Just after another quake, strong shaking needs no further proof."""
-    if not (peak.is_strong and field.has_updates) or now - peak.arrival_time < DETECTOR_TIMEOUT_S:
-        return None
-    start_time = max(peak.arrival_time - _PICK_SPREAD_S, now + _EVIDENCE_LIFE_S_MIN - PICK_AGE_S_MAX)
-    observations = field.list_observations(peak, start_time)
-    is_proven = peak.peak_amplitude >= _UNDETECTED_AMPLITUDE_M_S2_MIN and _is_lasting(observations)
-    if not observations or not (open_alerts or is_proven):
-        return None
-    earlier = [alert.solution for alert in open_alerts]
-    return Detection(estimate_nearby_source(peak, observations, earlier), tuple(observations))
+def _list_unpublished_solutions(detections: Sequence[Detection], alerts: Sequence[Alert]) -> list[Solution]:
+    solutions = (item.solution for item in detections if not item.solution.is_refuted)
+    return [solution for solution in solutions if match_event(solution, map(KnownEvent, alerts)) is None]
