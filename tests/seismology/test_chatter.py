@@ -66,6 +66,16 @@ def test_p_and_s_of_one_quake_count_once_although_their_hints_arrive_late(sites,
     assert picks.phase_hints.tolist() == [PhaseHint[name] for name in hints if is_live]
 
 
+@pytest.mark.parametrize(("picking_count", "expected_muted_count"), [(5, 0), (3, 0), (2, 2)])
+def test_undetected_swarm_mutes_only_a_minority(picking_count, expected_muted_count):
+    sites = SiteMap(build_stations([(0, 0), (3, 0), (0, 3), (-3, 0), (0, -3)]), np.arange(5))
+    picks = PickBuffer(sites)
+    for offset_s in range(0, 120, 5):
+        for node in range(picking_count):
+            add_picks(picks, node, [offset_s + 0.1 * node])
+    assert len(sites.muted_nodes) == expected_muted_count
+
+
 def test_other_node_of_the_site_still_counts(sites):
     picks = PickBuffer(sites)
     picks.add_observation(build_pick(2, 0.1))

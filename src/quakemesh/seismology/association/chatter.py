@@ -3,7 +3,8 @@
 A muted node counts as not live, so neither its picks nor its silence are evidence.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from itertools import filterfalse
 
 from quakemesh.seismology.association.site_map import SiteMap
 
@@ -30,16 +31,27 @@ class ChatterFilter:
         self._forging_nodes: set[int] = set()
 
     def add_pick(
-        self, node_index: int, arrival_times: Collection[float], now: float, is_from_file: bool
+        self,
+        node_index: int,
+        arrival_times: Collection[float],
+        now: float,
+        is_from_file: bool,
+        is_shared: Callable[[float], bool],
     ) -> bool:
-        """Return whether the node is muted, given the distinct `arrival_times` that no quake explains."""
+        """Return whether the node is muted, given the distinct `arrival_times` that no detection explains.
+
+        A time that `is_shared` with most nearby sites is ground motion, such as a quake in another's coda.
+        """
         if node_index in self._sites.muted_nodes or len(arrival_times) > 1:
             self._repeat_times[node_index], times = now, sorted(arrival_times)
             if _is_chatter(times, _QUICK_REPEAT_SPANS_S):
                 self._suspicion_times[node_index] = now
             if _is_chatter(times, _FORGED_REPEAT_SPANS_S):
                 self._forging_nodes.add(node_index)
-            if _is_chatter(times, _FILE_CHATTER_SPANS_S if is_from_file else _NODE_CHATTER_SPANS_S):
+            spans_s = _FILE_CHATTER_SPANS_S if is_from_file else _NODE_CHATTER_SPANS_S
+            if _is_chatter(times, spans_s) and (
+                node_index in self._forging_nodes or _is_chatter(list(filterfalse(is_shared, times)), spans_s)
+            ):
                 self._sites.set_muted(node_index, is_muted=True)
         return node_index in self._sites.muted_nodes
 

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -11,7 +12,9 @@ from msgspec.structs import replace
 from quakemesh.seismology.association.chatter import ChatterFilter
 from quakemesh.seismology.association.site_map import SiteMap, mark_first_occurrences
 from quakemesh.seismology.association.trigger_counts import TriggerCounts
+from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
 from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S, UPDATE_DURATIONS_S
+from quakemesh.seismology.quorum import QUORUM_DISTANCE_KM_MAX, QUORUM_SITE_COUNT
 from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, Observation, PhaseHint
 
 RETENTION_S = PICK_AGE_S_MAX + 5.0
@@ -260,8 +263,22 @@ class PickBuffer:
                 if not self._is_claimed(pick) and pick.list_arrival_times(node)
             ]
             times = {time for pick in _drop_s_picks(picks) for time in pick.list_arrival_times(node)}
-            if self.chatter.add_pick(node, times, now, is_from_file=not self.has_amplitude_updates) and picks:
+            is_shared = partial(self._is_shared, site)
+            if self.chatter.add_pick(node, times, now, not self.has_amplitude_updates, is_shared) and picks:
                 self._remove_node(node, picks)
+
+    def _is_shared(self, site: int, time: float) -> bool:
+        """Return whether most of the other live sites near `site` have picked the same wave as at `time`."""
+        (neighbors,), (distances_km,) = self._site_map.find_neighbors(np.array([site]))
+        is_near = (
+            (neighbors != site) & (distances_km <= QUORUM_DISTANCE_KM_MAX) & self._site_map.is_live[neighbors]
+        )
+        intervals_s = _SITE_COINCIDENCE_S + distances_km[is_near] / P_VELOCITY_KM_S
+        picked_count = sum(
+            any(abs(pick.first.arrival_time - time) <= interval_s for pick in self._site_picks[other])
+            for other, interval_s in zip(neighbors[is_near].tolist(), intervals_s.tolist(), strict=True)
+        )
+        return picked_count >= max(QUORUM_SITE_COUNT - 1, len(intervals_s) / 2)
 
     def _is_claimed(self, pick: _SitePick) -> bool:
         return pick.row < self._admitted_count and self._integers.item(_CLAIM, pick.row) != UNCLAIMED
