@@ -1,7 +1,7 @@
 """What a node tells the mesh and its host about a sensor, in virtual time."""
 
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
@@ -151,3 +151,16 @@ def test_every_block_is_recorded_in_order_within_a_quarter_second(run_sensing, b
     # The last blocks have no successor, and wait for the next check.
     assert max(delays_s[: -(25 // block_length) - 1]) <= 0.25 and max(delays_s) <= 1
     assert any(delays_s) == (block_length < 25)
+
+
+def test_node_stays_an_observer_during_a_drill(run_sensing):
+    """The detector would otherwise judge the picks of the last seconds again, without this node's silence."""
+
+    def start_drill(_block, now, _time):
+        if 10.0 < now.monotonic < 10.4:
+            sensings[0].handle_siren_start(is_drill=True)
+
+    sensings, initialize = [], Sensing.__init__
+    with patch.object(Sensing, "__init__", lambda *args: (sensings.append(args[0]), initialize(*args))[1]):
+        _, node = run_sensing(12.5, STDIN, Signal(15).build_blocks(), record_block=start_drill)
+    assert is_observer(node)

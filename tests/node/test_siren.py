@@ -59,6 +59,17 @@ def has_exited(process_id):
     return True
 
 
+async def test_cancellation_is_announced_to_the_picker_like_a_drill(tmp_path, send_version):
+    async with open_siren(tmp_path) as siren:
+        starts = []
+        siren.on_start = starts.append
+        send_version(siren)
+        await wait_until(lambda: siren.is_idle)
+        send_version(siren, status="cancelled")
+        assert await read_commands(tmp_path, siren) == ["sound a 0", "cancel a 0"]
+        assert starts == [False, True]
+
+
 async def test_restart_does_not_repeat_a_drill_but_cancels_it(tmp_path, send_version):
     async with open_siren(tmp_path) as siren:
         send_version(siren, drill=True)

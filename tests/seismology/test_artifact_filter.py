@@ -84,11 +84,23 @@ def test_quake_is_picked_while_the_siren_sounds(is_drill):
     assert list_arrival_times(run_with_siren(signal, is_drill)) == pytest.approx([16], abs=0.2)
 
 
-@pytest.mark.parametrize(("is_drill", "peak"), [(False, 0.2), (True, 4)])
+@pytest.mark.parametrize(("is_drill", "peak"), [(False, 0.2), (True, 0.1), (True, 0.5), (True, 4)])
 def test_quake_just_after_the_sirens_start_is_picked(is_drill, peak):
     outputs = run_with_siren(add_quake(Signal(20), ONSET_S + 1, peak), is_drill)
     assert isinstance(outputs[0], Trigger)
     assert outputs[0].arrival_time == pytest.approx(ONSET_S + 1, abs=0.1)
+
+
+def test_quake_is_picked_within_a_second_while_the_siren_of_a_drill_starts_to_shake_the_sensor():
+    signal = add_quake(add_tone(Signal(ONSET_S + 1.2), 0.2, 23, rise_s=1.5), ONSET_S + 0.1, 0.3)
+    assert list_arrival_times(run_with_siren(signal, is_drill=True)) == pytest.approx([ONSET_S], abs=0.2)
+
+
+def test_shaking_that_outgrows_the_siren_of_a_drill_is_reported_whatever_its_spectrum():
+    signal = Signal(22)
+    envelope = np.interp(signal.times, [ONSET_S, ONSET_S + 0.1, ONSET_S + 3, 22], [0, 0.05, 0.05, 0.2])
+    signal.samples += envelope * np.random.default_rng(1).normal(size=signal.samples.shape)
+    assert list_arrival_times(run_with_siren(signal, is_drill=True))[:1] == pytest.approx([ONSET_S], abs=0.2)
 
 
 def test_siren_does_not_raise_the_amplitude_of_the_pick_that_it_follows():

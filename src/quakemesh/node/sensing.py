@@ -116,7 +116,6 @@ class Sensing:
             is_late = is_healthy and self.monitor.state == "ok" and self.monitor.is_late(*self._read_clocks())
             self.is_late = is_late
             is_healthy &= self._config is None or self.monitor.would_pick_in_time(*self._read_clocks())
-            is_healthy &= not ((artifacts := self._picker.artifact_filter) and artifacts.is_muting)
             has_fresh_pick = self._endpoint.read_clock().monotonic - self._pick_time < PICK_AGE_S_MAX
             is_running = self.monitor.state == "ok"
             self._set_sensing(is_running and is_healthy, is_running and (is_late or has_fresh_pick))

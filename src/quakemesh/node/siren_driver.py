@@ -134,6 +134,7 @@ class SirenDriver:
         blocking = [run for run in self.runs if run.is_alarm or not run.has_exited]
         if all(now > run.stop_time + 2 * _EXIT_WAIT_S_MAX for run in blocking):
             self._started_cancellation = request
+            self._on_start(True)  # Like a drill, it starts at all nodes together, and follows no quake.
             if self._start_command(self._commands.cancellation, request, is_alarm=False) is None:
                 self.finished_cancellation = request
 

@@ -10,8 +10,8 @@ from operator import sub
 
 import numpy as np
 
-from quakemesh.seismology.picking.sta_lta import StaLta
-from quakemesh.seismology.picking.tones import is_narrowband, is_steady_tone
+from quakemesh.seismology.picking.sta_lta import StaLta, Vector
+from quakemesh.seismology.picking.tones import is_narrowband, is_seismic, is_steady_tone
 from quakemesh.seismology.types import AmplitudeUpdate, FloatArray, Trigger
 
 Output = Trigger | AmplitudeUpdate
@@ -32,6 +32,9 @@ _RETEST_INTERVAL_SHARE = 0.15
 _SAMPLE_COUNT_MIN = 4
 _SIREN_DURATION_S_MAX = 300.0
 _WINDOW_S, _WINDOW_LENGTH_MIN = 0.25, 15
+# A pick in a drill is tested after these numbers of windows. The picker keeps the samples of any one step.
+_DRILL_WINDOW_COUNTS = (2, 3, 4, 6, 8, 12)
+_DRILL_PEAK_RATIO = 2.0
 _QUIET_ENERGY_RATIO_MAX = 2.0
 _SIGNAL_ENERGY_RATIO_MIN = 8.0
 _PICK_COUNT_MAX = 32
@@ -48,6 +51,9 @@ class _Pick:
     interrupts_artifact: bool = False
     muted_peak: float = 0.0
     """Outputs up to this amplitude are attributed to a tone or the siren."""
+    test_lengths: list[int] = field(default_factory=list)
+    """In a drill, the numbers of `samples` at which ground motion can still end the muting."""
+    samples: list[Vector] = field(default_factory=list)
     may_be_tone: bool = True
     withheld: dict[type[Output], Output] = field(default_factory=dict)
     """The trigger and the latest update."""
@@ -65,13 +71,8 @@ class ArtifactFilter:
         self._quiet_energy = 0.0
         self._siren_check_count = self.due_count = _NEVER
 
-    @property
-    def is_muting(self) -> bool:
-        """Whether an onset at the latest sample would be attributed to the siren."""
-        return self._sta_lta.sample_count < self._drill_start_count
-
     def expect_siren(self, delay_s: float, is_drill: bool) -> None:
-        """The siren's command starts `delay_s` after the latest sample."""
+        """The siren's command starts `delay_s` after the latest sample. `is_drill`: no quake is expected."""
         was_sounding = self._sta_lta.sample_count < self._siren_end_count
         start_count = self._sta_lta.sample_count + self._count_samples(delay_s + SIREN_START_S)
         self._siren_end_count = start_count + self._count_samples(_SIREN_DURATION_S_MAX)
@@ -120,10 +121,12 @@ class ArtifactFilter:
         pick = _Pick(onset_count, offset, sta_lta.previous_lta, onset_count < self._siren_start_count)
         if onset_count < self._drill_start_count:
             pick.muted_peak = SIREN_ACCELERATION_M_S2_MAX
+            pick.test_lengths = [count * self._window_length for count in _DRILL_WINDOW_COUNTS]
         previous = next(reversed(self._picks.values()), None)
         if previous is not None and previous.muted_peak:
             if Trigger in previous.withheld:
-                previous.muted_peak = math.inf  # The new shaking must not release it.
+                # The new shaking must not release it.
+                previous.muted_peak, previous.test_lengths = math.inf, []
             if pick.noise_energy > _SIGNAL_ENERGY_RATIO_MIN * previous.noise_energy:
                 pick.offset, pick.noise_energy = previous.offset, previous.noise_energy
                 pick.interrupts_artifact = True
@@ -133,6 +136,9 @@ class ArtifactFilter:
 
     def _must_withhold(self, pick: _Pick) -> bool:
         peak = max(output.peak_amplitude for output in pick.withheld.values())
+        if pick.test_lengths and self._test_ground_motion(pick, peak):
+            pick.muted_peak, pick.test_lengths, pick.may_be_tone = 0.0, [], False
+            return False
         if peak <= pick.muted_peak:
             return True
         pick.muted_peak = 0.0
@@ -142,6 +148,21 @@ class ArtifactFilter:
             return True
         is_sounding = self._sta_lta.sample_count < self._siren_end_count
         return is_sounding and peak <= SIREN_ACCELERATION_M_S2_MAX and self._test_siren(pick, peak)
+
+    def _test_ground_motion(self, pick: _Pick, peak: float) -> bool:
+        """Return whether a test is due, and the samples since the onset show a quake."""
+        length, lengths = self._sta_lta.sample_count - pick.onset_count, pick.test_lengths
+        if length >= lengths[0]:
+            pick.test_lengths = lengths = [item for item in lengths if item > length]
+            pick.samples += self._sta_lta.get_raw(length - len(pick.samples))
+            if is_seismic(np.array(pick.samples), self._sample_rate_hz):
+                return True
+        if lengths:
+            self._schedule_test(lengths[0] - length)
+        else:
+            # The siren has reached its full vibration, so much stronger shaking has another cause.
+            pick.muted_peak = min(pick.muted_peak, _DRILL_PEAK_RATIO * peak)
+        return False
 
     def _test_end(self, pick: _Pick) -> bool:
         """Return whether the onset may be the end of a tone or siren, which the whitening filter detects."""

@@ -15,6 +15,12 @@ _NOISE_SIGMA_COUNT = 3.5
 _DISTORTION_SHARE = 0.001
 _NARROWBAND_DISTORTION_SHARE = 0.04
 _AMPLITUDE_TOLERANCE = 0.03
+_SEISMIC_FREQUENCY_HZ_MAX = 15.0
+_SEISMIC_POWER_RATIO_MIN = 4.0
+_SEISMIC_RESIDUAL_SHARE_MIN = 0.06
+_SEISMIC_AXIS_SHARE_MIN = 0.01
+_REMOVED_SINUSOID_COUNT = 2
+_SPECTRUM_OVERSAMPLING = 4
 
 
 def has_one_frequency(samples: FloatArray, noise_energy: float) -> bool:
@@ -61,6 +67,37 @@ def has_constant_amplitude(samples: FloatArray, noise_energy: float) -> bool:
 def is_steady_tone(samples: FloatArray, noise_energy: float) -> bool:
     """Return whether `samples`, of which there are at least four, could be a steady tone with noise."""
     return has_one_frequency(samples, noise_energy) and has_constant_amplitude(samples, noise_energy)
+
+
+def is_seismic(samples: FloatArray, sample_rate_hz: float) -> bool:
+    """Return whether `samples` hold ground motion: many frequencies, mostly low, in all three dimensions.
+
+    A sensor aliases a sound either to a few sinusoids, or to all frequencies alike.
+    """
+    window = np.hanning(len(samples) + 2)[1:-1, None]
+    residual = signal = window * (samples - samples.mean(axis=0))
+    for _ in range(_REMOVED_SINUSOID_COUNT):
+        residual = _remove_sinusoid(residual, window)
+    powers = (np.abs(np.fft.rfft(residual, axis=0)) ** 2).sum(axis=1)
+    bands = np.fft.rfftfreq(len(samples), min(_SEISMIC_FREQUENCY_HZ_MAX / sample_rate_hz, 0.25))
+    axis_energies = np.linalg.eigvalsh(signal.T @ signal)
+    return bool(
+        powers[bands < 1].mean() > _SEISMIC_POWER_RATIO_MIN * powers[(bands > 1.5) & (bands < 3)].mean()
+        and np.vdot(residual, residual) > _SEISMIC_RESIDUAL_SHARE_MIN * axis_energies.sum()
+        and axis_energies[0] > _SEISMIC_AXIS_SHARE_MIN * axis_energies.sum()
+    )
+
+
+def _remove_sinusoid(signal: FloatArray, window: FloatArray) -> FloatArray:
+    """Subtract the strongest sinusoid, with a linear envelope, from `signal`, which `window` has tapered."""
+    length = _SPECTRUM_OVERSAMPLING * len(signal)
+    index = (np.abs(np.fft.rfft(signal, length, axis=0)) ** 2).sum(axis=1).argmax()
+    offsets = np.arange(len(signal))[:, None]
+    phases = math.tau * index / length * offsets
+    waves = window * np.hstack([np.cos(phases), np.sin(phases)])
+    basis = np.hstack([waves, offsets * waves])
+    residual: FloatArray = signal - basis @ np.linalg.lstsq(basis, signal, rcond=None)[0]
+    return residual
 
 
 def _list_lags(sample_count: int) -> list[int]:
