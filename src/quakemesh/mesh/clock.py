@@ -38,6 +38,8 @@ class Clock:
 
     def __init__(self) -> None:
         self.monotonic = self.host_wall = self.wall = self.correction_s = 0.0
+        self.start_time = math.inf
+        """The monotonic time of this process's first input."""
         self.step_time = -math.inf
         """When the host's clock or a peer's last stepped. The other peers' may have stepped too."""
         self.on_disagreement: Callable[[], None] = lambda: None
@@ -50,6 +52,7 @@ class Clock:
         """Set the time, and return whether the host's or the corrected wall clock has stepped back."""
         previous_host_s, previous_s = self._host_offset_s, self._offset_s
         self.monotonic, self.host_wall = now.monotonic, now.wall
+        self.start_time = min(self.start_time, now.monotonic)
         self._host_offset_s = now.wall - now.monotonic
         if abs(host_step_s := self._host_offset_s - previous_host_s) > _STEP_S_MIN:
             self.step_time = now.monotonic

@@ -91,16 +91,23 @@ def _describe_refusal(sites: SiteMap, picks: PickBuffer, refusal: Refusal) -> Re
 
 
 class Detector:
-    """Detects quakes among `node_indexes`, which are rows of `stations`. Every node is live at first."""
+    """Detects quakes among `node_indexes`, which are rows of `stations`. Every node is live at first.
+
+    The liveness that it is given says nothing about the time before `boot_time`, when its process started.
+    """
 
     def __init__(
-        self, stations: StationTable, node_indexes: IndexArray, settings: DetectorSettings = DEFAULT_SETTINGS
+        self,
+        stations: StationTable,
+        node_indexes: IndexArray,
+        settings: DetectorSettings = DEFAULT_SETTINGS,
+        boot_time: float = -math.inf,
     ) -> None:
         self.node_indexes = node_indexes
         self._sites = SiteMap(stations, node_indexes)
         self._picks = PickBuffer(self._sites)
         self._tracker = Tracker(self._sites, self._picks, settings)
-        self._search = QuakeSearch(stations, self._sites, self._picks, self._tracker, settings)
+        self._search = QuakeSearch(stations, self._sites, self._picks, self._tracker, settings, boot_time)
         self._foci: list[_Focus] = []
         self._refused_time = -math.inf
         self._search_interval_s = 0.0

@@ -221,7 +221,8 @@ class DistrictView:
         self._detector_cells, self._changed_cells = cells, set(cells)
         node_indexes = np.sort(np.concatenate([view.members for view in views]))
         self.field = ShakingField(roster.stations, node_indexes)
-        return Detector(roster.stations, node_indexes, roster.detector_settings)
+        boot_time = self._clock.wall - (self._clock.monotonic - self._clock.start_time)
+        return Detector(roster.stations, node_indexes, roster.detector_settings, boot_time)
 
     def _update_fragment_state(self) -> None:
         views = [self._views[cell] for cell in self._covered_cells]

@@ -24,6 +24,7 @@ from quakemesh.seismology.classification.gates import FORGED_NODE_COUNT_MAX
 from quakemesh.seismology.classification.shaking import read_shaking
 from quakemesh.seismology.classification.timing import S_DELAY_S_MIN
 from quakemesh.seismology.geometry import compute_median
+from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_SITE_COUNT, select_quorum
 from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.tracking.tracker import Tracker
@@ -41,6 +42,8 @@ _DISTORTED_PICK_COUNT_MAX = 160
 _EXCLUDED_BURST_COUNT_MAX = 3
 _BURST_HALF_DURATION_S = 0.75
 _BURST_LEAD_S_MIN = 0.5
+# From an arrival until its pick has been sent and saved.
+_PICK_DELAY_S = 0.3
 
 
 class Refusal(NamedTuple):
@@ -63,15 +66,35 @@ class QuakeSearch:
     picks: PickBuffer
     tracker: Tracker
     settings: DetectorSettings
+    boot_time: float = -math.inf
     waves: WaveCache = field(default_factory=WaveCache)
     backoff: SearchBackoff = field(default_factory=SearchBackoff)
 
     def search_quake(self, focus_time: float, now: float) -> Refusal | None:
         """Start a track if there is a quake. Return None then, and if the picks are too few to be unusual."""
         is_near = np.abs(self.picks.times - focus_time) <= max(_HALF_WINDOWS_S)
-        picked_sites = self.picks.sites[is_near & (self.picks.claims == UNCLAIMED)]
-        with self.sites.select_observers(picked_sites, now - focus_time):
+        rows = np.flatnonzero(is_near & (self.picks.claims == UNCLAIMED))
+        earlier_sites = self._find_earlier_observers(rows, focus_time)
+        with self.sites.select_observers(self.picks.sites[rows], now - focus_time, earlier_sites):
             return self._search_live_sites(focus_time, now)
+
+    def _find_earlier_observers(self, rows: IndexArray, focus_time: float) -> IndexArray:
+        """Return the sites that were still sensing when a wave with the picks `rows` would have reached them.
+
+        After a common restart, nodes that are not sensing yet were most likely running as long as those
+        whose saved picks still got updates. A pick of theirs would have been saved too.
+        """
+        sites, sensed_time = self.sites, -math.inf
+        if focus_time < self.boot_time and len(rows):
+            observations = self.picks.get_first_observations(rows)
+            end_times = np.array([item.arrival_time + item.duration_s for item in observations])
+            if compute_median(end_times) < self.boot_time:
+                sensed_time = end_times[end_times < self.boot_time].max()
+        if sensed_time < focus_time or not len(rows):
+            return rows[:0]
+        center = compute_median(sites.positions[:2, self.picks.sites[rows]])
+        travel_s = np.hypot(*(sites.positions[:2] - center[:, None])) / P_VELOCITY_KM_S
+        return np.flatnonzero(focus_time + travel_s + _PICK_DELAY_S < sensed_time)
 
     def _search_live_sites(self, focus_time: float, now: float) -> Refusal | None:
         sites, picks = self.sites, self.picks

@@ -157,10 +157,13 @@ class SiteMap:
         self._delays_s[sites] = delays_s
 
     @contextmanager
-    def select_observers(self, picked_sites: IndexArray, elapsed_s: float) -> Iterator[None]:
-        """Decide which late sites count as live against a wave that `picked_sites` picked `elapsed_s` ago.
+    def select_observers(
+        self, picked_sites: IndexArray, elapsed_s: float, earlier_sites: IndexArray
+    ) -> Iterator[None]:
+        """Decide which sites count as live against a wave that `picked_sites` picked `elapsed_s` ago.
 
-        If most of those are late too, `has_late_wave` is set, and the sites count whose delay has passed.
+        If most of those are late, `has_late_wave` is set, and the late sites count whose delay has passed.
+        `earlier_sites` were sensing when the wave passed, and count even if they have stopped since.
         """
         previous = self.is_live, self.live_site_count
         if self._late_nodes:
@@ -170,6 +173,10 @@ class SiteMap:
                 is_live |= self._has_late_node & (self._delays_s < elapsed_s)
             is_live[picked_sites] = self.is_live[picked_sites]
             self.is_live, self.live_site_count = is_live, int(np.count_nonzero(is_live))
+        if len(earlier_sites):
+            self.is_live = self.is_live.copy()
+            self.is_live[earlier_sites] |= self._mark_unmuted_sites(~self._is_node_late)[earlier_sites]
+            self.live_site_count = int(np.count_nonzero(self.is_live))
         try:
             yield
         finally:
