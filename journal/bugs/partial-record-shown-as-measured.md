@@ -17,6 +17,10 @@
   - Samples join a recording only if their clock agrees, within 5 s, with the alert's age on the monotonic clock, or with NTP. An alert that arrives expired
     starts a recording, unless its age is unknown and the node's clock has not reached its expiry.
   - The catalog stores when a sensor reported a wrong scale, delay or noise, and omits its peaks. A cell with under three sites counts as at least half the typical residual.
+- **Attempts that failed** on real processes:
+  - A site whose updates stopped after its S wave still counted as unmeasured, as before. A power cut of the whole town therefore took 8 of 12 sites off a complete map. Such a site is now both measured and silent.
+  - The four nodes of the dropout still had no recording. They included the committee's majority, so the alert was an emergency one, which a member does not trust after its expiry. Any verified certificate now starts a recording.
+  - Reading every node's last contact raised a public map of 38,000 nodes from 22 to 100 ms, and merging took 1 ms for each report. Only the operators' map now reads the contacts, and takes 70 to 80 ms; a report takes 0.3 to 0.5 ms.
 - **Rejected:**
   - A boot ID in the journal. A node that lost its power before its first save has no journal, and would still record quiet samples once it heard of the alert.
   - Any finite deadline as proof of an alert's age. Once stopped clocks pass the expiry, the mesh derives a deadline from those clocks.

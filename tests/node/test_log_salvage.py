@@ -182,5 +182,5 @@ async def test_expired_entries_do_not_return_after_a_crash(tmp_path):
         log.append_picks(PICKS[2:])
         cursor = Cursor(1, log.read_batch(None).last_entry_id)
         for time_ms in (0, RETENTION_MS + 1):
-            log.save_receipt(Receipt(cursor, 0, time_ms), time_ms)
+            log.save_receipt(Receipt(cursor, 0, time_ms, backup_time_ms=time_ms), time_ms)
     assert await read_picks(write_crashed_log(tmp_path, records=PICKS[:2])) == set(PICKS[:2])

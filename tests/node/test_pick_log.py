@@ -10,7 +10,7 @@ import pytest
 
 from quakemesh.node import recorder as recorder_module
 from quakemesh.node.log_frames import encode_frame
-from quakemesh.node.pick_log import LOG_FILE_NAME, RETENTION_MS, PickLog
+from quakemesh.node.pick_log import LOG_FILE_NAME, RETENTION_MS, UNBACKED_RETENTION_MS, PickLog
 from quakemesh.node.recorder import open_recorder
 from quakemesh.protocol.alerts import Ballot, Epoch, EpochChange
 from quakemesh.protocol.picks import Pick
@@ -62,10 +62,23 @@ def test_only_delivered_entries_expire_and_only_when_both_clocks_agree(tmp_path)
         cursor = Cursor(1, log.read_batch(None).last_entry_id)
         log.append_picks(PICKS[2:3])
         for catalog_time_ms, local_time_ms in ((0, 0), (RETENTION_MS, RETENTION_MS), (0, 2**46), (2**46, 0)):
-            log.save_receipt(Receipt(cursor, 0, catalog_time_ms), local_time_ms)
+            log.save_receipt(Receipt(cursor, 0, catalog_time_ms, backup_time_ms=2**46), local_time_ms)
             assert (log.read_batch(None).picks, log.count_backlog()) == (PICKS[:3], 1)
-        log.save_receipt(Receipt(cursor, 0, RETENTION_MS + 1), RETENTION_MS + 1)
+        log.save_receipt(Receipt(cursor, 0, RETENTION_MS + 1, backup_time_ms=1), RETENTION_MS + 1)
         assert log.read_batch(None).picks == log.read_batch(cursor.entry_id).picks == PICKS[2:3]
+
+
+def test_entries_that_no_backup_has_outlast_the_retention(tmp_path):
+    with contextlib.closing(PickLog(tmp_path)) as log:
+        log.append_picks(PICKS)
+        cursor = Cursor(1, log.read_batch(None).last_entry_id)
+        for time_ms, expected in (
+            (5, PICKS),
+            (UNBACKED_RETENTION_MS, PICKS),
+            (UNBACKED_RETENTION_MS + 6, ()),
+        ):
+            log.save_receipt(Receipt(cursor, 0, time_ms, backup_time_ms=4), time_ms)
+            assert log.read_batch(None).picks == expected
 
 
 def test_entries_that_a_restored_catalog_lacks_do_not_expire(tmp_path):

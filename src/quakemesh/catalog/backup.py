@@ -2,6 +2,7 @@
 
 import contextlib
 import sqlite3
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from quakemesh.catalog import schema
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import (
     BULK_STATEMENT_TIMEOUT_S,
+    DATABASE_ERRORS,
     DATABASE_FILE_NAME,
     Database,
     create_engine,
@@ -39,10 +41,19 @@ def write_backup(database: Database, path: Path) -> dict[str, int]:
     """Write one snapshot of `database`, which may be in use, to `path`. Return its pick and event counts."""
     if path.exists():
         raise InputError(f"{path}: the file exists, and a backup never overwrites one")
+    time_ms = round(1000 * time.time())
     try:
-        return _copy_to_file(database, path, lambda _: None)
+        row_counts = _copy_to_file(database, path, lambda _: None)
     except _COPY_ERRORS as error:
         raise InputError(f"{path}: no backup was written: {error.__cause__ or error}") from error
+    with contextlib.suppress(*DATABASE_ERRORS):  # The nodes then only keep their picks for longer.
+        database.write(_record_backup, time_ms)
+    return row_counts
+
+
+def _record_backup(connection: sa.Connection, time_ms: int) -> None:
+    connection.execute(schema.backups.delete())
+    connection.execute(schema.backups.insert().values(time_ms=time_ms))
 
 
 def restore_backup(

@@ -37,6 +37,7 @@ from quakemesh.catalog.pick_store import insert_measurements, insert_picks
 from quakemesh.catalog.receipt_store import insert_siren_receipts
 from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster, select_revocation_time
+from quakemesh.catalog.schema import backups
 from quakemesh.catalog.shaking.peak_records import store_peak_reports
 from quakemesh.catalog.unverified_store import RECORD_KINDS, UnverifiedRecord
 from quakemesh.errors import VerificationError
@@ -119,6 +120,7 @@ class _Transaction:
         self._roster = roster
         self._now = time.time()
         self._time_ms = round(self._now * 1000)
+        self._backup_time_ms = connection.scalar(sa.select(backups.c.time_ms)) or 0
         self._committee_records = CommitteeRecords(connection, roster)
         self._picks: list[Pick] = []
         self._measurements: list[tuple[int, Measurements]] = []
@@ -183,6 +185,7 @@ class _Transaction:
             tuple(numbers),
             is_revoked=is_revoked,
             cursor_time_ms=status.contact_time_ms or None,
+            backup_time_ms=self._backup_time_ms,
         )
 
     def _apply_upload(self, status: NodeStatus, upload: Upload, invalid_picks: Set[Pick]) -> NodeStatus:

@@ -141,6 +141,11 @@ catalog_outage = sa.Table(
     sa.Column("start_time_ms", sa.BigInteger, nullable=False),
 )
 
+# At most one row: when the latest complete backup began.
+backups = sa.Table(
+    "backups", metadata, sa.Column("time_ms", sa.BigInteger, primary_key=True, autoincrement=False)
+)
+
 epoch_changes = sa.Table(
     "epoch_changes",
     metadata,

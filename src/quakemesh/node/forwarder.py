@@ -23,6 +23,7 @@ from quakemesh.protocol.upload import (
     EPOCH_CHANGE_COUNT_MAX,
     HEALTH_INTERVAL_S,
     INITIAL_RECEIPT,
+    RECORD_COUNT_MAX,
     Cursor,
     Receipt,
     Upload,
@@ -32,6 +33,7 @@ from quakemesh.waiting import wait_for_event
 
 _HEALTH_CHECKS_PER_REPORT = 5
 _BATCH_BYTES_MIN = 2048
+_UNSAVED_PICK_COUNT_MAX = 32
 # A request must arrive within 15 s, so a batch grows only until it takes this long.
 _UPLOAD_DURATION_S_MAX = 10.0
 
@@ -105,6 +107,7 @@ class _Session:
         self._reported_health = Health()
         self._unanswered_upload: object = None
         """The content of every attempt since the last receipt, or None if they differed."""
+        self._copied_picks: set[Pick] = set()
         self._outage_start: float | None = None
         self._was_answered = self._is_catalog_restored = False
 
@@ -185,6 +188,10 @@ class _Session:
     async def _send_batch(self, batch: Batch, pick_copies: tuple[Pick, ...] = ()) -> tuple[Upload, Receipt]:
         previous, health = self._receipt, self._build_health()
         is_backlog_known = health.is_disk_ok or batch.byte_count
+        # A failed disk's picks wait in memory. As copies, they leave the cursor where it is.
+        unsaved = [] if health.is_disk_ok else self.recorder.list_unsaved_picks()
+        unsent = [pick for pick in unsaved if pick not in self._copied_picks][:_UNSAVED_PICK_COUNT_MAX]
+        unsent = unsent[: RECORD_COUNT_MAX - len(pick_copies)]
         upload = Upload(
             previous.cursor,
             batch.last_entry_id,
@@ -195,7 +202,7 @@ class _Session:
                 health, backlog_count=batch.remaining_count if is_backlog_known else None
             ),
             batch.snapshots,
-            pick_copies,
+            (*pick_copies, *unsent),
             tuple(map(build_measurements, {item.pick: item for item in batch.measured_picks}.values())),
             batch.peak_reports,
             batch.siren_receipts,
@@ -209,6 +216,9 @@ class _Session:
             # An earlier attempt was applied. A further upload would add load when the catalog is slowest.
             receipt = msgspec.structs.replace(receipt, is_stale=False)
         self._receipt = _require_progress(receipt, previous)
+        self._copied_picks = (
+            set() if receipt.is_stale else self._copied_picks.intersection(unsaved).union(unsent)
+        )
         if _shows_restore(receipt, previous):
             self._is_catalog_restored = True
         elif was_answered and receipt.is_stale and receipt.cursor.upload_count > upload.cursor.upload_count:

@@ -34,6 +34,8 @@ from quakemesh.protocol.upload_measurements import MeasuredPick
 LOG_FILE_NAME = "picks.sqlite"
 RETENTION_MS = 7 * 86_400_000
 """Delivered entries are kept this long, to refill a catalog that was restored from a backup."""
+UNBACKED_RETENTION_MS = 90 * 86_400_000
+"""For the entries that no backup has. Each boot verifies the whole log, so this has a limit too."""
 BATCH_BYTES_MAX = UPLOAD_BYTES_MAX // 2
 
 LOG_ERRORS = (sqlite3.Error, OSError, UnicodeDecodeError)
@@ -222,6 +224,7 @@ class PickLog:
         """
         position = self._find_position(receipt.cursor.entry_id)
         earlier_time_ms, later_time_ms = sorted((receipt.time_ms, local_time_ms))
+        backup_time_ms = max(receipt.backup_time_ms, earlier_time_ms - UNBACKED_RETENTION_MS)
         with self._connection as connection:
             connection.execute(
                 "UPDATE entries SET delivered_time_ms = ? WHERE delivered_time_ms IS NULL AND position <= ?",
@@ -233,7 +236,8 @@ class PickLog:
                 (position,),
             )
             connection.execute(
-                "DELETE FROM entries WHERE delivered_time_ms < ?", (earlier_time_ms - RETENTION_MS,)
+                "DELETE FROM entries WHERE delivered_time_ms < ?",
+                (min(earlier_time_ms - RETENTION_MS, backup_time_ms),),
             )
             connection.execute("REPLACE INTO last_receipt VALUES (0, ?)", (msgspec.msgpack.encode(receipt),))
 

@@ -102,6 +102,9 @@ class Recorder:
         """The latest picks that are dated on this boot of the host, also those of earlier processes."""
         return [item.saved for item in self._fresh_picks if item.is_of_boot(self._boot_id)]
 
+    def list_unsaved_picks(self) -> list[Pick]:
+        return [record for record in self._unsaved if isinstance(record, Pick)]
+
     def save_pick(self, pick: Pick) -> None:
         """Queue `pick`. `on_pick_saved` is called on the event loop once it is durable."""
         self._queue_record(pick)

@@ -128,6 +128,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """The catalog's roster has revoked the node, which cannot download that roster."""
     cursor_time_ms: TimeMs | None = None
     """When the cursor last advanced. A time before the previous receipt shows a restore, and not a clone."""
+    backup_time_ms: TimeMs = 0
+    """A backup has everything that the catalog had at this time."""
 
     @property
     def chain_ends(self) -> tuple[int, ...]:

@@ -126,6 +126,11 @@ async def test_one_unconfirmed_sensor_does_not_make_its_cell_calm(network):
     assert (await fetch_middle_cell(network))["intensity"] > round_intensity(4.0) - 0.5
 
 
+async def test_cell_is_as_strong_as_its_only_measured_site(network):
+    await send_report(network, [*OUTER_ROWS, (4, 16.0, 12, ENDED)])
+    assert (await fetch_middle_cell(network))["intensity"] == round_intensity(16.0)
+
+
 @pytest.mark.parametrize("has_report", [False, True])
 async def test_sites_that_died_without_a_pick_or_after_their_last_update_are_silent(network, has_report):
     """Node 7 had been offline for an hour."""

@@ -63,15 +63,15 @@ def build_grid(
     centers = south + CELL_DEGREES / 2, west + CELL_DEGREES / 2
     cells = np.searchsorted(keys, site_keys)
     medians, counts = _compute_medians(cells[sites.is_measured], sites.peak[sites.is_measured], len(keys))
-    # The sites that have failed may have shaken the most, so they can raise a cell but never lower it.
-    all_medians, all_counts = _compute_medians(cells[sites.peak > 0], sites.peak[sites.peak > 0], len(keys))
+    # Sites that have failed, or are too few, can raise a cell but never lower it.
+    all_medians, _ = _compute_medians(cells[sites.peak > 0], sites.peak[sites.peak > 0], len(keys))
     distances_km = compute_distance_km(solution.latitude, solution.longitude, *centers)
     forecasts = compute_peak_acceleration(
         S_HORIZONTAL_SOIL, solution.magnitude, distances_km, solution.depth_km
     )
     residuals = _interpolate_residuals(keys, centers[0], np.log(medians / forecasts), counts)
     peaks = np.where(counts >= SITE_COUNT_MIN, medians, forecasts * np.exp(residuals))
-    peaks = np.where(all_counts > counts, np.maximum(peaks, all_medians), peaks)
+    peaks = np.fmax(peaks, all_medians)
     intensities = compute_intensity(np.maximum(peaks[cells], sites.peak)).round(1)
     is_silent = np.isfinite(sites.silence_time) & (intensities >= SILENCE_INTENSITY_MIN)
     silent_counts = np.bincount(cells[is_silent], minlength=len(keys))
