@@ -4,6 +4,7 @@ import weakref
 import pytest
 
 from quakemesh.gateway import collector, listener
+from quakemesh.protocol.relay_assignment import RelayAssignment
 from support.gateway.network import open_stream
 from support.waiting import wait_until
 
@@ -47,3 +48,13 @@ def test_frozen_cycle_is_freed_by_a_full_pass_that_waits_for_the_end_of_a_warnin
     has_warning = False
     subject.count_connection()
     assert reference() is None
+
+
+def test_frozen_roster_is_freed_when_it_is_replaced(network):
+    assignment = RelayAssignment(network.roster)
+    network.roster.topology.rank_aggregators(0)
+    references = [weakref.ref(item) for item in (network.roster, network.roster.topology, assignment)]
+    collector.Collector(lambda: False).count_connection()
+    del assignment
+    network.add_member()
+    assert [reference() for reference in references] == [None, None, None]

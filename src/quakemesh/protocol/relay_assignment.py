@@ -4,11 +4,11 @@ A node keeps a path open to its relays, and a sender computes the same list, so 
 lookup. The nodes of a cell share their relays, so addressing a whole cell needs few more link keys.
 """
 
-from functools import lru_cache
 from typing import cast
 
 import numpy as np
 
+from quakemesh.method_cache import cache_method
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.topology import REPLICA_COUNT, hash_indexes
 from quakemesh.seismology.types import IndexArray
@@ -31,9 +31,9 @@ class RelayAssignment:
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
         self.is_needed = roster.has_unreachable_nodes
-        self._select_cell_relays = lru_cache(maxsize=1024)(self._compute_cell_relays)
-        self._select_spare_relays = lru_cache(maxsize=1)(self._compute_spare_relays)
-        self._select_ipv6_relays = lru_cache(maxsize=1024)(self._compute_ipv6_relays)
+        self._select_cell_relays = cache_method(self._compute_cell_relays, 1024)
+        self._select_spare_relays = cache_method(self._compute_spare_relays, 1)
+        self._select_ipv6_relays = cache_method(self._compute_ipv6_relays, 1024)
 
     def needs_relays(self, node_index: int) -> bool:
         """A reachable node has relays too, because its address can change. That of a gateway is fixed."""

@@ -7,11 +7,11 @@ unsolicited datagrams come first, one for each site; the others can hold a role 
 """
 
 from collections.abc import Iterator, Sequence
-from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
+from quakemesh.method_cache import cache_method
 from quakemesh.seismology.geometry import EARTH_RADIUS_KM
 from quakemesh.seismology.quorum import QUORUM_DISTANCE_KM_MAX
 from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, StationTable
@@ -111,8 +111,8 @@ class Topology:
                 self.cell_members.append(cell_members)
                 self._cell_districts.append(district)
             self.district_cells.append(range(first_cell, len(self.cell_members)))
-        self.rank_aggregators = lru_cache(maxsize=4096)(self._rank_aggregators)
-        self.rank_associators = lru_cache(maxsize=1024)(self._rank_associators)
+        self.rank_aggregators = cache_method(self._rank_aggregators, 4096)
+        self.rank_associators = cache_method(self._rank_associators, 1024)
         # These take a second in a region, and a standby would first need them during a quake.
         self._cell_centers = np.array([self._compute_center(members) for members in self.cell_members])
         self._covered_cells = self._compute_coverage()
