@@ -54,4 +54,5 @@ async def test_join_page_offers_no_file_for_an_unknown_code(organizer, page):  #
     async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
         await page.goto(f"{url}/#{'-'.join(['AAAAA'] * 4)}")
         await page.locator("#approval:visible, #error:not(:empty)").wait_for()
-        assert not await page.locator("#download").is_visible()
+        is_offered = await page.locator("#download").is_visible()
+    assert not is_offered
