@@ -22,6 +22,7 @@ from support.sensors.chip_emulators import (
     GRAVITY_M_S2,
     EmulatedAdxl355,
     EmulatedLsm6ds3,
+    EmulatedMpu6050,
     build_motion,
 )
 from support.sensors.i2c_bus import attach_virtual_bus
@@ -148,7 +149,10 @@ def test_failed_transfers_cost_short_gaps(rig, emulator_type, caplog):
     assert np.diff(list_times(blocks)).max() < 0.1
 
 
-@pytest.mark.parametrize(("emulator_type", "entry_bytes"), [(EmulatedAdxl355, 3), (EmulatedLsm6ds3, 2)])
+@pytest.mark.parametrize(
+    ("emulator_type", "entry_bytes"),
+    [(EmulatedAdxl355, 3), (EmulatedLsm6ds3, 2), (EmulatedMpu6050, 2), (EmulatedMpu6050, 3)],
+)
 def test_lost_fifo_entry_does_not_swap_the_axes(rig, emulator_type, entry_bytes):
     rig.attach_chip(chip := emulator_type(get_ramp))
     rig.read_blocks(2)
@@ -156,6 +160,39 @@ def test_lost_fifo_entry_does_not_swap_the_axes(rig, emulator_type, entry_bytes)
     chip.advance_to(rig.clock.time())
     chip.pop_bytes(entry_bytes)
     assert_true_samples(rig.read_blocks(1))
+
+
+@pytest.mark.parametrize("byte_count", range(6))
+def test_incomplete_read_of_an_mpu6050_yields_no_wrong_sample(rig, byte_count):
+    rig.attach_chip(chip := EmulatedMpu6050(get_ramp))
+    rig.read_blocks(2)
+
+    def leave_transfer(length):
+        del chip.pop_bytes
+        return chip.pop_bytes(byte_count).ljust(length, b"\xff")
+
+    chip.pop_bytes = leave_transfer
+    blocks = rig.read_blocks(0.9)
+    assert_true_samples(blocks)
+    assert len(list_times(blocks)) > 80
+
+
+def test_count_during_the_write_of_a_sample_loses_none(rig):
+    rig.attach_chip(chip := EmulatedMpu6050(get_ramp))
+    blocks = rig.read_blocks(2)
+
+    def count_partial_sample(register, length):
+        del chip.read_registers
+        return (int.from_bytes(chip.read_registers(register, length)) + 2).to_bytes(length)
+
+    chip.read_registers = count_partial_sample
+    assert np.diff(list_times(blocks + rig.read_blocks(0.5))).max() < 0.015
+
+
+def test_mpu6050_clone_is_read(rig):
+    rig.attach_chip(chip := EmulatedMpu6050(get_ramp))
+    chip.registers[0x75] = 0x72
+    assert_true_samples(rig.read_blocks(2))
 
 
 @pytest.mark.parametrize("step_s", [-3600.0, -0.05, 0.05, 86400.0])

@@ -83,6 +83,15 @@ class Chip(ABC):
     def _read_bytes(self, register: int, length: int) -> bytes:
         return bytes(self._bus.read_i2c_block_data(self.address, register, length))
 
+    def _read_sample_bytes(self, register: int, sample_count: int) -> bytes:
+        """Read 6 bytes a sample. If the chip leaves a transfer early, the rest silently reads as 0xFF."""
+        data = self._read_bytes(register, 6 * sample_count)
+        if data.endswith(6 * b"\xff"):
+            raise FifoError(f"the chip left the transfer early: {data.hex()}")
+        if data.endswith(b"\xff"):
+            self.count_samples()  # It raises if the FIFO now starts within a sample.
+        return data
+
     def _write_byte(self, register: int, value: int) -> None:
         self._bus.write_byte_data(self.address, register, value)
 
@@ -146,15 +155,18 @@ class Adxl345(Chip):
         return self._read_bytes(self._FIFO_STATUS, 1)[0] & 0x3F
 
     def read_samples(self, sample_count: int) -> Iterator[Counts]:
-        return struct.iter_unpack("<3h", self._read_bytes(self._DATAX0, 6 * sample_count))
+        return struct.iter_unpack("<3h", self._read_sample_bytes(self._DATAX0, sample_count))
 
 
 class Mpu6050(Chip):
-    """Many boards with this name carry an MPU-6500, MPU-9250, MPU-9255 or ICM-20689, which work alike."""
+    """Many boards with this name carry an MPU-6500, MPU-9250, MPU-9255 or ICM-20689, which work alike.
+
+    The ID 0x72 is that of a clone without a data sheet, which only the calibration check can vouch for.
+    """
 
     config_type = Mpu6050Config
     addresses = 0x68, 0x69
-    id_register, ids = 0x75, (b"\x68", b"\x70", b"\x71", b"\x73", b"\x98")
+    id_register, ids = 0x75, (b"\x68", b"\x70", b"\x71", b"\x72", b"\x73", b"\x98")
     settings = (
         (0x6B, 0x01),  # PWR_MGMT_1: awake, on the gyroscope's clock
         (0x6C, 0x00),  # PWR_MGMT_2: no axis in standby
@@ -174,10 +186,14 @@ class Mpu6050(Chip):
             self._write_byte(self._USER_CTRL, value)
 
     def count_samples(self) -> int:
-        return int.from_bytes(self._read_bytes(self._FIFO_COUNT, 2)) // 6
+        for _ in range(2):  # The chip may be writing a sample during one of the counts.
+            byte_count = int.from_bytes(self._read_bytes(self._FIFO_COUNT, 2))
+            if byte_count % 6 == 0 or byte_count // 6 >= self.fifo_capacity:
+                return byte_count // 6
+        raise FifoError(f"the FIFO has {byte_count} bytes; expected a multiple of 6")
 
     def read_samples(self, sample_count: int) -> Iterator[Counts]:
-        return struct.iter_unpack(">3h", self._read_bytes(self._FIFO_R_W, 6 * sample_count))
+        return struct.iter_unpack(">3h", self._read_sample_bytes(self._FIFO_R_W, sample_count))
 
 
 class Lsm6ds3(Chip):
@@ -213,7 +229,7 @@ class Lsm6ds3(Chip):
         return sample_count
 
     def read_samples(self, sample_count: int) -> Iterator[Counts]:
-        return struct.iter_unpack("<3h", self._read_bytes(self._FIFO_DATA_OUT, 6 * sample_count))
+        return struct.iter_unpack("<3h", self._read_sample_bytes(self._FIFO_DATA_OUT, sample_count))
 
 
 CHIP_TYPES: tuple[type[Chip], ...] = (Adxl355, Adxl345, Mpu6050, Lsm6ds3)

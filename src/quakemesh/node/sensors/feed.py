@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import socket
 import time
 from collections.abc import AsyncGenerator, Callable
 
@@ -12,7 +13,14 @@ from quakemesh.seismology.types import SampleBlock
 BlockStream = AsyncGenerator[SampleBlock, None]
 
 RETRY_DELAY_S_MIN = 0.25
-RETRY_DELAY_S_MAX = 5.0
+RETRY_DELAY_S_MAX = 2.0
+KEEPALIVE_SOCKET_OPTIONS = (
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 60),
+)
+"""A server that has lost its power resets the connection only in answer to a packet, such as a probe."""
 UNIX_TIME_MAX = 2**32
 
 _WARNING_INTERVAL_S = 60.0

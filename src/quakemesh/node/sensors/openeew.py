@@ -20,6 +20,7 @@ from quakemesh.member.mqtt_base import BaseMqttClient
 from quakemesh.node.sensors.channels import build_block
 from quakemesh.node.sensors.config import OpenEewConfig, SampleRate
 from quakemesh.node.sensors.feed import (
+    KEEPALIVE_SOCKET_OPTIONS,
     UNIX_TIME_MAX,
     BlockStream,
     ReceiptDatedBlock,
@@ -165,6 +166,7 @@ async def _receive_blocks(
         username=config.username,
         password=password,
         keepalive=_KEEPALIVE_S,
+        socket_options=KEEPALIVE_SOCKET_OPTIONS,
         max_queued_incoming_messages=_QUEUE_LENGTH_MAX,
         tls_context=ssl.create_default_context() if config.use_tls else None,
     ) as client:

@@ -14,7 +14,12 @@ from functools import partial
 
 from quakemesh.node.sensors.channels import ChannelAligner
 from quakemesh.node.sensors.config import SeedLinkConfig
-from quakemesh.node.sensors.feed import BlockStream, WarningLog, stream_with_reconnect
+from quakemesh.node.sensors.feed import (
+    KEEPALIVE_SOCKET_OPTIONS,
+    BlockStream,
+    WarningLog,
+    stream_with_reconnect,
+)
 from quakemesh.node.sensors.miniseed import Trace, align_trace, decode_traces
 from quakemesh.node.sensors.record_timing import (
     PACKET_TIMEOUT_S,
@@ -28,6 +33,8 @@ HANDSHAKE_TIMEOUT_S = 10.0
 REORDERING_S_MAX = 2.5
 """A record that follows a gap waits this long for the missing ones."""
 
+# TCP doubles the interval between its attempts, so a longer wait would delay the reconnection.
+_CONNECT_TIMEOUT_S = 5.0
 _SEQUENCE_SIZE = 6
 _VERSION_2_RECORD_SIZE = 512
 _VERSION_3_START = b"MS\x03"
@@ -105,9 +112,11 @@ def stream_seedlink(config: SeedLinkConfig) -> BlockStream:
 
 async def _receive_blocks(config: SeedLinkConfig, warning_log: WarningLog) -> BlockStream:
     decoder = RecordDecoder(config)
-    async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+    async with asyncio.timeout(_CONNECT_TIMEOUT_S):
         reader, writer = await asyncio.open_connection(config.host, config.port)
     with contextlib.closing(writer):
+        for option in KEEPALIVE_SOCKET_OPTIONS:
+            writer.get_extra_info("socket").setsockopt(*option)
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             await _request_station(config, reader, writer)
         while True:
