@@ -24,8 +24,9 @@ class SirenPilot(Pilot):
 
     async def enroll_nodes(self, node_ids):
         await super().enroll_nodes(node_ids)
+        variables = "$QUAKEMESH_EVENT_ID $QUAKEMESH_DRILL $QUAKEMESH_MAGNITUDE"
         commands = [
-            json.dumps(["sh", "-c", f"echo {action} $QUAKEMESH_EVENT_ID $QUAKEMESH_DRILL >> siren.log"])
+            json.dumps(["sh", "-c", f"echo {action} {variables} >> siren.log"])
             for action in ("sound", "cancel")
         ]
         for node_id in node_ids:
@@ -53,8 +54,10 @@ async def test_drill_sounds_only_at_its_sites_and_reaches_no_subscriber(organize
         await wait_until(lambda: sum(map(len, pilot.read_siren_logs())) >= 4)
         # Every node then has a later drill, so it has had its chance to sound the first.
         later_id = (await pilot.send_drill()).stdout.split()[1]
-        await wait_until(lambda: all(f"sound {later_id} 1" in lines for lines in pilot.read_siren_logs()))
-        expected_lines = [f"sound {event_id} 1", f"cancel {event_id} 1"]
+        await wait_until(
+            lambda: all(f"sound {later_id} 1" in " ".join(lines) for lines in pilot.read_siren_logs())
+        )
+        expected_lines = [f"sound {event_id} 1 6.0", f"cancel {event_id} 1 6.0"]
         assert [lines[:-1] for lines in pilot.read_siren_logs()] == [
             [],
             expected_lines,
@@ -91,7 +94,7 @@ def test_invalid_drill_is_refused(organizer, arguments, message):
 
 def test_largest_drill_is_smaller_than_a_quake_and_names_no_site():
     network, site_ids = Network(), [f"school-{index}" for index in range(SITE_COUNT_MAX)]
-    order = build_site_drill(network.roster, ["home-0"])
+    order = build_site_drill(network.roster, ["home-0"], depth_km=10.0, magnitude=6.0)
     drill = sign_drill(
         network.signing_key, network.roster.key_chain, order.event_id, order.solution, time.time(), site_ids
     )

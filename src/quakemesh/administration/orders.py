@@ -34,7 +34,9 @@ def build_drill(latitude: float, longitude: float, depth_km: float, magnitude: f
     return Order(build_event_id(now, randbits(32)), solution)
 
 
-def build_site_drill(roster: Roster, typed_site_ids: Sequence[str]) -> Order:
+def build_site_drill(
+    roster: Roster, typed_site_ids: Sequence[str], depth_km: float, magnitude: float
+) -> Order:
     """The public catalog lists its epicenter, so that is the network's center and not a site's position."""
     known_ids = {roster.get_member(index).station.site_id for index in roster.sensor_indexes}
     site_ids = tuple(dict.fromkeys(site_id.strip() for site_id in typed_site_ids))
@@ -47,7 +49,7 @@ def build_site_drill(roster: Roster, typed_site_ids: Sequence[str]) -> Order:
         raise InputError(f"the drill has {len(site_ids)} sites; expected at most {SITE_COUNT_MAX} at a time")
     extent = NetworkExtent.from_positions(*_get_sensor_positions(roster))
     drill = build_drill(
-        round(float(extent.latitude), 1), round(float(extent.longitude), 1), depth_km=10.0, magnitude=0.0
+        round(float(extent.latitude), 1), round(float(extent.longitude), 1), depth_km, magnitude
     )
     return drill._replace(site_ids=site_ids)
 

@@ -57,7 +57,7 @@ def start_drill(
     network = Network(directory)
     roster = network.read_roster()
     if site_ids and latitude is None and longitude is None:
-        drill = build_site_drill(roster, site_ids)
+        drill = build_site_drill(roster, site_ids, depth_km, magnitude)
         question = f"Sound a drill on the sirens of {', '.join(drill.site_ids)}?"
     elif not site_ids and latitude is not None and longitude is not None:
         drill = build_drill(latitude, longitude, depth_km, magnitude)
