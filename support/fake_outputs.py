@@ -6,6 +6,8 @@ import os
 import time
 
 DEVICE_NAME = "fake"
+HARDWARE_NAME = "strict"
+"""The same device, but it refuses 8-bit samples, as most sound cards do."""
 
 
 class Pipe:
@@ -38,5 +40,9 @@ class Pipe:
 def write_alsa_config(pipe):
     """Return the environment in which `aplay` writes the samples of `DEVICE_NAME` to `pipe`."""
     path = pipe.path.with_name("alsa.conf")
-    path.write_text(f'pcm.{DEVICE_NAME} {{ type file; file "{pipe.path}"; format raw; slave.pcm.type null }}')
+    path.write_text(
+        f'pcm.{DEVICE_NAME} {{ type file; file "{pipe.path}"; format raw; slave.pcm.type null }}\n'
+        f"pcm.{HARDWARE_NAME} {{ type lfloat; slave {{ pcm {DEVICE_NAME}; format S16_LE }} }}\n"
+        "pcm.plug { @args [ SLAVE ]; @args.SLAVE.type string; type plug; slave.pcm $SLAVE }"
+    )
     return {"ALSA_CONFIG_PATH": str(path)}

@@ -53,7 +53,7 @@ class Process:
     """It takes effect after `effect_s`, and exits after `duration_s` unless it is signalled."""
 
     def __init__(self, device, pid, name, effect_s, duration_s):
-        self.pid, self.name, self.returncode = pid, name, None
+        self.pid, self.name, self.returncode, self.stdout = pid, name, None, None
         self.effect_time, self.exit_time = device.now + effect_s, device.now + duration_s
 
     def poll(self):

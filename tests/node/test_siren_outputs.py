@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import shutil
+import signal
 import subprocess
 import wave
 
@@ -17,7 +19,7 @@ from quakemesh.node.siren import Siren
 from quakemesh.node.siren_config import SOUND_DIRECTORY, SirenConfig, build_commands, list_languages
 from quakemesh.uptime import get_uptime_s
 from quakemesh.warning.state import WarningState
-from support.fake_outputs import DEVICE_NAME, Pipe, write_alsa_config
+from support.fake_outputs import DEVICE_NAME, HARDWARE_NAME, Pipe, write_alsa_config
 from support.virtual_siren import SCHOOL, Committee
 from support.waiting import cancel_task, wait_until
 
@@ -42,6 +44,12 @@ class School:
         self.task = asyncio.create_task(self.siren.run())
         await self.siren.store.wait_until_loaded()
         self.siren.set_station(SCHOOL)
+        # The node opens the relay at its start.
+        self.states_at_start = self.relay.read_content().split()
+        self.relay.chunks.clear()
+
+    def list_outcomes(self):
+        return [receipt.outcome for receipt in self.siren.receipts.list_receipts()]
 
     def send_version(self, *arguments, **fields):
         self._committee.now = get_uptime_s()
@@ -102,18 +110,17 @@ async def test_quake_interrupts_a_drill_and_no_drill_interrupts_the_quake(school
     school.send_version("second", drill=True)
     [run] = await wait_until(lambda: len(runs := school.siren._driver.runs) == 1 and runs)
     assert run.request.warning_id == "quake" and run.process.poll() is None
+    assert school.list_outcomes() == ["sounded", "sounded", "silent"]
     await cancel_task(school.task)
     assert school.relay.read_content().split() == [b"1", b"0", b"1", b"0"]
 
 
-async def test_late_cancellation_of_a_drill_is_not_spoken_after_a_real_alarm(school, monkeypatch):
+async def test_late_cancellation_of_a_drill_is_not_spoken_after_a_real_alarm(school):
     await school.start_siren(duration_s=0.1)
     for event_id, is_drill in [("drill", True), ("quake", False)]:
         school.send_version(event_id, drill=is_drill)
         await wait_until(lambda: school.siren.is_idle)
     school.send_version("drill", status="cancelled")
-    assert not school.siren.is_idle
-    monkeypatch.setattr("quakemesh.node.siren_driver.get_uptime_s", lambda: get_uptime_s() + 301)
     assert await school.read_final_relay_states() == [1, 0, 1, 0]
     assert school.list_played_sounds() == ["drill-en", "alarm-en"]
 
@@ -122,12 +129,75 @@ async def test_failure_of_one_output_is_reported_and_leaves_the_other_working(sc
     await school.start_siren(audio_device="absent", duration_s=0.1)
     school.send_version()
     assert await school.read_final_relay_states() == [1, 0]
-    assert school.siren.failure == "exited with code 1"
+    assert school.siren.failure.startswith("could not play on audio_device: aplay: ")
     await cancel_task(school.task)
     await school.start_siren(duration_s=0.1)
     school.relay.path.unlink()
     await school.siren.run_test()
-    assert (school.list_played_sounds(), school.siren.failure) == (["drill-en"], "exited with code 1")
+    assert school.list_played_sounds() == ["drill-en"]
+    assert school.siren.failure == "could not write to relay_file: No such file or directory"
+
+
+@pytest.mark.parametrize(
+    ("failed_output", "powers_amplifier", "expected_outcome"),
+    [
+        ("audio_device", True, "silent"),
+        ("relay_file", True, "silent"),
+        ("audio_device", False, "sounded"),
+        ("relay_file", False, "sounded"),
+    ],
+)
+async def test_failure_is_known_during_the_alarm_and_outlasts_its_cancellation(
+    school, failed_output, powers_amplifier, expected_outcome
+):
+    device_name = "absent" if failed_output == "audio_device" else DEVICE_NAME
+    await school.start_siren(audio_device=device_name, relay_powers_amplifier=powers_amplifier)
+    school.audio.pause_reading()
+    if failed_output == "relay_file":
+        school.relay.path.unlink()
+    school.send_version(drill=True)
+    assert failed_output in await wait_until(lambda: school.siren.failure)
+    await wait_until(lambda: school.list_outcomes() == [expected_outcome])
+    school.send_version(status="cancelled")
+    school.audio.resume_reading()
+    await wait_until(lambda: school.siren.is_idle)
+    assert failed_output in school.siren.failure and school.list_outcomes() == [expected_outcome]
+
+
+async def test_failed_cancel_command_is_a_failure_of_the_siren(school):
+    await school.start_siren(audio_device=None, relay_file=None, command=("true",), cancel_command=("false",))
+    for status in ("active", "cancelled"):
+        school.send_version(status=status)
+        await wait_until(lambda: school.siren.is_idle)
+    assert school.siren.failure == "exited with code 1 (at a cancellation)"
+
+
+async def test_device_without_conversions_plays(school):
+    await school.start_siren(audio_device=HARDWARE_NAME, duration_s=0.1)
+    await school.siren.run_test()
+    assert school.siren.failure is None
+    assert len(school.audio.read_content()) >= 2 * len(read_samples("drill-en"))
+
+
+async def test_relay_opens_at_the_start_and_after_its_player_is_killed(school):
+    await school.start_siren(audio_device=None)
+    assert school.states_at_start == [b"0"]
+    school.send_version()
+    await wait_until(school.relay.read_content)
+    os.kill(school.siren._driver.last_alarm.process.pid, signal.SIGKILL)
+    assert await school.read_final_relay_states() == [1, 0]
+
+
+async def test_start_leaves_the_relay_to_an_alarm_that_outlived_the_node(school, tmp_path):
+    commands = build_commands(SirenConfig(relay_file=school.relay.path, duration_s=200), tmp_path)
+    with subprocess.Popen(commands.alarm) as player:
+        try:
+            await wait_until(school.relay.read_content)
+            await school.start_siren()
+            assert school.states_at_start == [b"1"]
+        finally:
+            player.kill()
+    assert await school.read_final_relay_states() == [0]
 
 
 async def test_alarm_needs_no_write_to_the_data_directory(tmp_path):

@@ -9,6 +9,9 @@ from msgspec.structs import replace
 from support.virtual_siren import SCHOOL, VirtualSiren
 
 DELAYS_S = (0.01, 0.3, 0.7, 2.9)
+SOUNDS_TWICE = pytest.mark.xfail(
+    reason="no record shows that the first command took effect", strict=True, raises=AssertionError
+)
 
 
 @pytest.fixture
@@ -125,14 +128,23 @@ def test_restart_repeats_a_command_that_was_killed_as_it_started(siren, run_s, k
     assert siren.commands == start_count * ["sound a"]
 
 
-def test_command_that_ends_while_its_node_is_down_runs_at_least_once(siren):
+@pytest.mark.parametrize("start_count_max", [2, pytest.param(1, marks=SOUNDS_TWICE)])
+def test_command_that_ends_while_its_node_is_down_sounds_once(siren, start_count_max):
     """Only a parent learns whether a process exited or was killed, and a repeat is the safer error."""
     siren.get_delays_s = lambda _name: (1.5, 1.5)
     version = siren.send_version()
     siren.run_for(2, is_paused=True)
     siren.restart()
     siren.receive_versions(version)
-    assert siren.commands == ["sound a", "sound a"]
+    assert 1 <= siren.commands.count("sound a") == len(siren.commands) <= start_count_max
+
+
+@SOUNDS_TWICE
+def test_restart_without_the_history_does_not_sound_again(siren):
+    version = raise_alarm(siren)
+    siren.restart(has_disk=False)
+    siren.receive_versions(version)
+    assert siren.commands == ["sound a"]
 
 
 def test_restart_does_not_repeat_a_cancellation_that_stopped_a_starting_command(siren):

@@ -160,7 +160,7 @@ async def test_siren_failure_outlasts_a_restart_until_a_test_succeeds(configs):
     async with run_nodes([config], NOISE_BLOCKS):
         await wait_for_problems(config, ["peers"])
         _, output = await asyncio.to_thread(run_status_command, config, "test-siren")
-        assert "siren    PROBLEM  the command exited with code 1" in output
+        assert "siren    PROBLEM  the last run exited with code 1" in output
         await wait_until((config.data_directory / FILE_NAME).exists)
     marker_file.touch()
     async with run_nodes([config], NOISE_BLOCKS):

@@ -63,7 +63,7 @@ class Siren:
             self._build_history,
         )
         self.receipts = SirenReceipts(self.store.mark_changed)
-        self._config = config
+        self._config, self._has_built_in_outputs = config, commands.is_exclusive
         self._driver = SirenDriver(commands, config.timeout_s, lambda is_drill: self.on_start(is_drill))
         self._boot_time = get_uptime_s()
         self._position: Position | None = None
@@ -115,6 +115,7 @@ class Siren:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.store.run())
             try:
+                self._drive_siren()
                 while await self._has_work.wait():
                     await asyncio.sleep(_POLL_INTERVAL_S)
                     self._drive_siren()
@@ -155,7 +156,10 @@ class Siren:
                 self.receipts.record_miss(state.warning_id)
         self._drive_siren()
         if self._latest_alarm is not None and self._latest_alarm is not previous_alarm:
-            self.receipts.record_start(self._latest_alarm, self._driver.last_alarm)
+            run = self._driver.last_alarm
+            # A drill does not start during a real alarm of the built-in outputs.
+            has_started = run is not None and run.request is self._latest_alarm
+            self.receipts.record_start(self._latest_alarm, run if has_started else None)
 
     def _drive_siren(self) -> None:
         driver, failure = self._driver, self._driver.failure
@@ -163,7 +167,17 @@ class Siren:
         # One run of `cancel_command` serves all cancellations, so it waits for the last to be due.
         on_until = max(map(self._compute_release_time, cancellations), default=-math.inf)
         request = cancellations[-1].request if cancellations else None
-        driver.apply_state(DesiredState(self._latest_alarm, on_until, request))
+        cancelled_ids = frozenset(key for item in cancellations for key in item.action.state.event_ids)
+        has_later_warning = bool(cancellations) and any(
+            all(
+                alert.solution.origin_time > item.action.version.alert.solution.origin_time
+                for item in cancellations
+            )
+            for alert, _ in self._alarms.values()
+        )
+        driver.apply_state(
+            DesiredState(self._latest_alarm, on_until, request, cancelled_ids, has_later_warning)
+        )
         if request is not None and driver.finished_cancellation is request:
             # Only now, so that the next boot repeats a command that was interrupted.
             for cancellation in cancellations:
@@ -189,6 +203,10 @@ class Siren:
             release_time = cancellation.received_time + (
                 _CATCH_UP_S_MAX if is_incomplete else _CATCH_UP_S_MIN
             )
+        if self._has_built_in_outputs:
+            # They latch nothing. A later alarm's playback stands in for the real ones that it has replaced.
+            start_times = [alarm.start_time for alarm in self._alarms.values() if not alarm.alert.drill]
+            return max(release_time, max(start_times, default=-math.inf) + self._config.duration_s)
         has_sounded = bool(self._applied.get_state(cancellation.action.state.event_ids).warning_id)
         running_ids = {
             run.request.variables["QUAKEMESH_EVENT_ID"] for run in self._driver.runs if not run.has_exited

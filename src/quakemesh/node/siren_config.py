@@ -1,16 +1,20 @@
 """The `[siren]` table of a node, and the commands that it stands for."""
 
+import json
 import math
 import os
 import shutil
 import sys
 import wave
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
 from quakemesh.errors import InputError
+from quakemesh.node.siren_player import release_relay
 from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY, Intensity
 
 SOUND_DIRECTORY = Path(__file__).with_name("sounds")
@@ -52,7 +56,8 @@ class SirenCommands(NamedTuple):
     drill: Command
     cancellation: Command | None
     is_exclusive: bool
-    """Whether only one alarm can run at a time."""
+    """Whether they are the built-in outputs, of which only one alarm can run at a time."""
+    release_relay: Callable[[], None] | None = None
 
 
 def build_commands(config: SirenConfig, data_directory: Path) -> SirenCommands:
@@ -70,12 +75,14 @@ def build_commands(config: SirenConfig, data_directory: Path) -> SirenCommands:
         _build_audio_command(config, "drill", config.duration_s),
         _build_audio_command(config, "cancellation", _CANCELLATION_DURATION_S),
     )
-    closes_relay = config.relay_powers_amplifier and config.audio_device is not None
+    has_amplifier = config.relay_powers_amplifier and config.audio_device is not None
+    relay_load = "none" if config.relay_file is None else "amplifier" if has_amplifier else "siren"
     return SirenCommands(
-        (*prefix, "1", str(config.duration_s), *alarm),
-        (*prefix, "1", str(config.duration_s), *drill),
-        (*prefix, str(int(closes_relay)), "0", *cancellation),
+        (*prefix, relay_load, str(config.duration_s), *alarm),
+        (*prefix, relay_load, str(config.duration_s), *drill),
+        (*prefix, relay_load if has_amplifier else "none", "0", *cancellation),
         is_exclusive=True,
+        release_relay=partial(release_relay, *prefix[-2:]) if config.relay_file else None,
     )
 
 
@@ -95,7 +102,9 @@ def _build_audio_command(
         raise InputError(f"siren.languages: expected some of {', '.join(list_languages())}")
     paths = [str(SOUND_DIRECTORY / f"{kind}-{language}.wav") for language in config.languages]
     repeat_count = math.ceil(duration_s / sum(map(_read_duration_s, paths)))
-    return "aplay", "--quiet", f"--device={config.audio_device}", *(repeat_count * paths)
+    # The files are 8-bit mono at 16 kHz, which a device such as `hw:` takes only through ALSA's conversion.
+    device = f"plug:{{SLAVE={json.dumps(config.audio_device, ensure_ascii=False)}}}"
+    return "aplay", "--quiet", f"--device={device}", *(repeat_count * paths)
 
 
 def _read_duration_s(path: str) -> float:

@@ -16,6 +16,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from quakemesh.node.siren_config import Command, SirenCommands
+from quakemesh.node.siren_player import SILENCE_LINE
+from quakemesh.protocol.health import FAILURE_LENGTH_MAX
 from quakemesh.uptime import get_uptime_s
 
 EFFECT_DELAY_S_MAX = 3.0
@@ -49,6 +51,10 @@ class DesiredState(NamedTuple):
     alarm: Request | None = None
     on_until: float = -math.inf
     cancellation: Request | None = None
+    cancelled_ids: frozenset[str] = frozenset()
+    """The event IDs of all warnings that `cancellation` serves."""
+    has_later_warning: bool = False
+    """Whether a warning that began after those is open."""
 
 
 @dataclass(eq=False)
@@ -62,6 +68,9 @@ class Run:
     stop_time: float = math.inf
     has_exited: bool = False
     has_taken_effect: bool = False
+    has_reported_failure: bool = False
+    is_silent: bool = False
+    """The built-in outputs have reported that nothing can be heard, although they still run."""
 
 
 class SirenDriver:
@@ -69,7 +78,7 @@ class SirenDriver:
         self.runs: list[Run] = []
         """Those whose process group may still exist."""
         self.failure: str | None = None
-        """Why `command` failed when it last ran."""
+        """Why a command has failed since the last alarm that succeeded."""
         self.last_alarm: Run | None = None
         self.finished_cancellation: Request | None = None
         self._on_start = on_start
@@ -78,13 +87,15 @@ class SirenDriver:
         self._started_alarm: Request | None = None
         self._started_cancellation: Request | None = None
         self._is_on = False
+        self._may_relay_be_closed = True
+        """A run that is killed, in this boot or the last, cannot open the relay."""
         self._last_start_time = math.inf
         self._settle_times = {False: -math.inf, True: -math.inf}
         """By `is_alarm`, the uptime until which a command that was stopped may yet take effect."""
 
     @property
     def is_idle(self) -> bool:
-        return not self.runs and not self._needs_repeat
+        return not self.runs and not self._needs_repeat and not self._may_relay_be_closed
 
     @property
     def _needs_repeat(self) -> bool:
@@ -99,9 +110,13 @@ class SirenDriver:
             self._stop_runs(self.runs, now, is_alarm=False)
             self._start_alarm(alarm)
         self.runs = [run for run in self.runs if self._supervise_run(run, now)]
+        self._release_relay()
         is_repeat_due = self._needs_repeat and now >= self._settle_times[not self._is_on]
         if cancellation not in (None, self._started_cancellation) and now >= desired.on_until:
-            self._turn_off(cancellation, now)
+            if self._would_mislead(desired):
+                self._started_cancellation = self.finished_cancellation = cancellation
+            else:
+                self._turn_off(cancellation, now)
         elif is_repeat_due and not self._is_on:
             self._turn_off(self._started_cancellation, now)
         elif is_repeat_due and (alarm is None or now > alarm.deadline):
@@ -115,13 +130,28 @@ class SirenDriver:
     def stop_running_commands(self) -> None:
         """Call it until it `is_idle`. Once the node has stopped, nothing would enforce `timeout_s`."""
         now, self._last_start_time = get_uptime_s(), math.inf
+        for run in self.runs:
+            self._read_reports(run)
         runs = [run for run in self.runs if run.process.poll() is None or run.stop_time < math.inf]
         for is_alarm in (False, True):
             self._stop_runs(runs, now, is_alarm)
         self.runs = [run for run in runs if self._supervise_run(run, now)]
+        self._release_relay()
+
+    def _release_relay(self) -> None:
+        if self.runs or not self._may_relay_be_closed:
+            return
+        try:
+            if self._commands.release_relay is not None:
+                self._commands.release_relay()
+        except BlockingIOError:
+            return  # An alarm of the last boot is still playing.
+        except OSError as error:
+            self._record_result(True, f"could not write to relay_file: {error.strerror}")
+        self._may_relay_be_closed = False
 
     def _turn_off(self, request: Request | None, now: float) -> None:
-        if request is None or self._commands.cancellation is None or self._would_mislead(request):
+        if request is None or self._commands.cancellation is None:
             # `command` is left to finish, since it may have to release a relay.
             self._started_cancellation = self.finished_cancellation = request
             return
@@ -138,13 +168,13 @@ class SirenDriver:
             if self._start_command(self._commands.cancellation, request, is_alarm=False) is None:
                 self.finished_cancellation = request
 
-    def _would_mislead(self, cancellation: Request) -> bool:
+    def _would_mislead(self, desired: DesiredState) -> bool:
         """Listeners apply a spoken cancellation to the last alarm. The built-in outputs end by themselves."""
-        run = self.last_alarm
-        if run is None or not self._commands.is_exclusive:
+        if not self._commands.is_exclusive:
             return False
-        has_finished = run.has_exited and run.stop_time == math.inf
-        return has_finished and run.request.warning_id != cancellation.warning_id
+        if self.last_alarm is None:
+            return desired.has_later_warning
+        return self.last_alarm.request.variables["QUAKEMESH_EVENT_ID"] not in desired.cancelled_ids
 
     def _stop_runs(self, runs: list[Run], now: float, is_alarm: bool) -> None:
         """SIGTERM precedes SIGKILL, so that a script can release its lock or relay."""
@@ -180,23 +210,28 @@ class SirenDriver:
             process = subprocess.Popen(
                 ("/bin/sh", "-c", _GUARD_SCRIPT, _format_deadline(request.deadline), *command),
                 stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE if self._commands.is_exclusive else None,
+                bufsize=0,
                 env=os.environ | request.variables,
                 start_new_session=True,
             )
         except OSError as error:
             self._record_result(is_alarm, f"could not start: {error.strerror}")
             return None
+        if self._commands.is_exclusive and process.stdout is not None:
+            os.set_blocking(process.stdout.fileno(), False)
         self.runs.append(run := Run(request, is_alarm, process, get_uptime_s()))
         return run
 
     def _supervise_run(self, run: Run, now: float) -> bool:
         """Return whether to keep `run`."""
         exit_code, age_s, is_stopped = run.process.poll(), now - run.start_time, run.stop_time < math.inf
+        self._read_reports(run)
         if not run.has_exited and not is_stopped:
             run.has_taken_effect |= age_s >= EFFECT_DELAY_S_MAX if exit_code is None else exit_code >= 0
-            if exit_code is not None:
+            if exit_code is not None and not run.has_reported_failure:
                 self._record_result(run.is_alarm, f"exited with code {exit_code}" if exit_code else None)
-            elif age_s >= self._timeout_s:
+            elif exit_code is None and age_s >= self._timeout_s:
                 self._record_result(run.is_alarm, f"exceeded timeout_s={self._timeout_s:g}")
                 run.has_taken_effect = True
                 self._stop_runs([run], now, run.is_alarm)
@@ -209,11 +244,27 @@ class SirenDriver:
         is_tracked = is_stopped or age_s < self._timeout_s
         return not run.has_exited or (is_tracked and _signal_group(run, 0))
 
+    def _read_reports(self, run: Run) -> None:
+        """The built-in outputs report a failure at once, since one output can outlast the other's failure."""
+        if not self._commands.is_exclusive or (output := run.process.stdout) is None or output.closed:
+            return
+        exit_code = run.process.poll()
+        for line in (output.read() or b"").decode(errors="replace").splitlines():
+            if line == SILENCE_LINE:
+                run.is_silent = True
+            else:
+                run.has_reported_failure = True
+                self._record_result(run.is_alarm, line)
+        if exit_code is not None:
+            output.close()
+            self._may_relay_be_closed |= exit_code < 0
+
     def _record_result(self, is_alarm: bool, failure: str | None) -> None:
         if failure is not None:
             _logger.error("the siren's %s %s", "command" if is_alarm else "cancel_command", failure)
-        if is_alarm:
-            self.failure = failure
+            self.failure = (failure if is_alarm else f"{failure} (at a cancellation)")[:FAILURE_LENGTH_MAX]
+        elif is_alarm:
+            self.failure = None
 
 
 def _signal_group(run: Run, signal_number: int) -> bool:

@@ -1,6 +1,8 @@
 """The command of the built-in outputs: it closes a relay, and plays sound files with ALSA's `aplay`.
 
-Arguments: LOCK_PATH RELAY_FILE IS_RELAY_CLOSED DURATION_S [PLAYER ARGUMENT...]. `RELAY_FILE` may be empty.
+Arguments: LOCK_PATH RELAY_FILE RELAY_LOAD DURATION_S [PLAYER ARGUMENT...]. `RELAY_FILE` may be empty.
+`RELAY_LOAD` is `siren` or `amplifier`, or `none` to keep the relay open. Each failure is printed at once as a
+line of standard output, and `SILENCE_LINE` follows if nothing can be heard.
 It runs as a script, and imports only built-in modules, since each import would delay the alarm.
 """
 
@@ -9,6 +11,8 @@ import os
 import sys
 import time
 from _signal import SIGTERM, signal  # type: ignore[import-not-found]
+
+SILENCE_LINE = "silent"
 
 _LOCK_TIMEOUT_S = 0.5
 """The executor kills a stopped command sooner. A process that outlasts this hangs in the kernel."""
@@ -29,14 +33,41 @@ def wait_for_predecessor(lock_path: str) -> None:
             time.sleep(0.001)
 
 
+def print_line(text: str) -> None:
+    try:  # noqa: SIM105
+        os.write(sys.stdout.fileno(), f"{text}\n".encode(errors="replace"))
+    except OSError:
+        pass  # The alarm outlasts a node that was killed.
+
+
+def write_relay(relay_file: str, is_closed: bool) -> None:
+    descriptor = os.open(relay_file, os.O_WRONLY | os.O_NONBLOCK)
+    try:
+        os.write(descriptor, b"%d\n" % is_closed)
+    finally:
+        os.close(descriptor)
+
+
+def release_relay(lock_path: str, relay_file: str) -> None:
+    """Open the relay of a run that was killed. Raise BlockingIOError while a run holds `lock_path`."""
+    try:
+        descriptor = os.open(lock_path, os.O_RDONLY)
+    except OSError:
+        return write_relay(relay_file, False)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        write_relay(relay_file, False)
+    finally:
+        os.close(descriptor)
+
+
 def switch_relay(relay_file: str, is_closed: bool) -> bool:
     """Return whether it succeeded."""
     try:
         if relay_file:
-            os.write(descriptor := os.open(relay_file, os.O_WRONLY), b"%d\n" % is_closed)
-            os.close(descriptor)
+            write_relay(relay_file, is_closed)
     except OSError as error:
-        print(f"cannot switch the relay: {error}", file=sys.stderr)
+        print_line(f"could not write to relay_file: {error.strerror}")
         return False
     return True
 
@@ -44,22 +75,35 @@ def switch_relay(relay_file: str, is_closed: bool) -> bool:
 def play_sounds(command: list[str]) -> bool:
     """Return whether it succeeded."""
     try:
-        return not command or os.waitpid(os.posix_spawnp(command[0], command, os.environ), 0)[1] == 0
+        read_descriptor, write_descriptor = os.pipe()
+        actions = [(os.POSIX_SPAWN_DUP2, write_descriptor, sys.stderr.fileno())]
+        process_id = os.posix_spawnp(command[0], command, os.environ, file_actions=actions)
+        os.close(write_descriptor)
+        with open(read_descriptor, errors="replace") as errors:
+            lines = errors.read().splitlines()
+        if (status := os.waitpid(process_id, 0)[1]) == 0:
+            return True
+        cause = lines[-1] if lines else f"{command[0]} exited with code {os.waitstatus_to_exitcode(status)}"
     except OSError as error:
-        print(f"cannot start the player: {error}", file=sys.stderr)
-        return False
+        cause = f"{command[0]}: {error.strerror}"
+    print_line(f"could not play on audio_device: {cause}")
+    return False
 
 
-def run_outputs(lock_path: str, relay_file: str, is_relay_closed: str, duration_s: str, *command: str) -> int:
+def run_outputs(lock_path: str, relay_file: str, relay_load: str, duration_s: str, *command: str) -> int:
     """Return the exit code. The failure of one output does not stop the other."""
     signal(SIGTERM, lambda *_: sys.exit(128 + SIGTERM))
     wait_for_predecessor(lock_path)
     end_time = time.monotonic() + float(duration_s)
     try:
-        has_switched = switch_relay(relay_file, is_relay_closed == "1")
-        has_played = play_sounds(list(command))
-        if relay_file and has_switched:
+        has_switched = switch_relay(relay_file, relay_load != "none")
+        if relay_load == "amplifier" and not has_switched:
+            print_line(SILENCE_LINE)
+        has_played = not command or play_sounds(list(command))
+        if relay_load == "siren" and has_switched:
             time.sleep(max(0.0, end_time - time.monotonic()))
+        elif not (command and has_played):
+            print_line(SILENCE_LINE)
     finally:
         has_released = switch_relay(relay_file, False)
     return int(not (has_switched and has_played and has_released))

@@ -47,11 +47,11 @@ class SirenReceipts:
         """A command that fails before it can have taken effect has made no sound."""
         runs, self._starting_runs, now = self._starting_runs, [], get_uptime_s()
         for run in runs:
-            if run.stop_time <= now or now > run.start_time + EFFECT_DELAY_S_MAX:
-                continue
-            if not run.has_exited:
-                self._starting_runs.append(run)
-            elif run.process.returncode and (receipt := self._receipts.get(run.request.warning_id)):
+            is_starting = run.stop_time > now and now <= run.start_time + EFFECT_DELAY_S_MAX
+            has_failed = is_starting and run.has_exited and bool(run.process.returncode)
+            if not (run.is_silent if run.has_reported_failure else has_failed):
+                self._starting_runs += [] if run.has_exited else [run]
+            elif receipt := self._receipts.get(run.request.warning_id):
                 self._receipts[receipt.event_id] = receipt = replace(receipt, outcome="silent")
                 self._report_change(receipt)
 

@@ -131,8 +131,8 @@ def _check_sensor(status: NodeStatus, health: Health) -> Check:
 def _check_siren(health: Health) -> Check:
     if health.siren_failure is None:
         return Check("siren", "no failure recorded")
-    advice = "Repair the [siren] command, then run `quakemesh node test-siren`."
-    return Check("siren", f"the command {health.siren_failure}", advice)
+    advice = "Repair the device or the [siren] table, then run `quakemesh node test-siren`."
+    return Check("siren", f"the last run {health.siren_failure}", advice)
 
 
 def _check_roster(status: NodeStatus, health: Health) -> Check:
