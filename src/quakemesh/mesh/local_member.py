@@ -54,6 +54,11 @@ class LocalMember:
         return not self.active_roles <= {Role.AGGREGATOR}
 
     @property
+    def may_address_committee(self) -> bool:
+        """Five homes cannot answer a city, so the other members ask the tier above them."""
+        return self.is_network_small or self.has_upper_role or self.cell is None
+
+    @property
     def has_recent_roster_change(self) -> bool:
         """If so, peers may still rank the candidates differently."""
         return any(time > self._clock.monotonic - _ROSTER_SPREAD_S for time, _ in self._replaced_rosters)

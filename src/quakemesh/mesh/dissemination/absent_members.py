@@ -9,7 +9,7 @@ from quakemesh.mesh.dissemination.member_sender import MemberSender
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.roles.candidates import RESULT_AGE_S_MAX
 from quakemesh.protocol.messages import Role
-from quakemesh.protocol.topology import REPLICA_COUNT
+from quakemesh.protocol.topology import REPLICA_COUNT, Ranking
 
 DIGEST_INTERVAL_S = 2.0
 """Load does not lengthen this: an interval that begins at the peak of a quake could outlast its alert."""
@@ -59,10 +59,14 @@ class AbsentMembers(NodePart):
         if self._member.node_index in (aggregators := self._routes.list_own_aggregators()):
             # The other aggregators have tried their own links.
             answering = filterfalse(self._is_absent, self._member.cell_members)
-            relays = [
-                peer for peer in answering if peer not in aggregators
-            ] or self._member.chain.current.members
+            relays = [peer for peer in answering if peer not in aggregators] or self._list_outside_relays()
             self._probes.request_indirect_results(absent_members, relays, RESULT_AGE_S_MAX)
+
+    def _list_outside_relays(self) -> Ranking:
+        """In a large network they are the district's standby associators, which do not carry the alert."""
+        if self._member.is_network_small:
+            return self._member.chain.current.members
+        return self._routes.get_own_route(Role.ASSOCIATOR).ranking[REPLICA_COUNT:]
 
     def _repeat_live_entries(self) -> None:
         """A node does not notice the end of a dropout, and its next heartbeat may be too late."""

@@ -14,6 +14,7 @@ from cachetools import LRUCache
 from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.announcements import announce_entry
 from quakemesh.mesh.dissemination.event_table import is_superseded
+from quakemesh.mesh.transport.token_bucket import TokenBucket
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.messages import EPOCH_CHANGE_COUNT_MAX, EpochUpdate, Heartbeat, Inventory, Role
 from quakemesh.protocol.topology import REPLICA_COUNT
@@ -23,6 +24,9 @@ _EXCLUSION_INTERVAL_S = 4.0
 _RECENT_AGE_S_MAX = 120.0
 _OLD_CERTIFICATE_COUNT_MAX = 3
 _CACHE_SIZE = 64
+# For all senders and digests together. Each inventory can bring a certificate, so a few are enough.
+_REQUEST_RATE_PER_S = 20.0
+_REQUEST_BURST = 40.0
 
 
 class Repair(NodePart):
@@ -31,6 +35,7 @@ class Repair(NodePart):
         self._request_times: LRUCache[tuple[int, int], float] = LRUCache(_CACHE_SIZE)
         self._search_times: LRUCache[tuple[int, Epoch], float] = LRUCache(_CACHE_SIZE)
         self._response_times: LRUCache[int, float] = LRUCache(_CACHE_SIZE)
+        self._request_budget = TokenBucket(_REQUEST_RATE_PER_S, _REQUEST_BURST)
         self._upstream_digests: deque[int] = deque(maxlen=REPLICA_COUNT)
         self.is_synchronized = False
         """Whether this process has, at some time, held the same versions as a replica above it."""
@@ -57,7 +62,8 @@ class Repair(NodePart):
             # Peers that keep offering the digest, and never answer, must not keep the others excluded.
             if elapsed_s >= _EXCLUSION_INTERVAL_S:
                 self._request_times[digest] = self._clock.monotonic
-            self.send_inventory(sender)
+            if self._request_budget.take_token(self._clock.monotonic):
+                self.send_inventory(sender)
 
     def send_inventory(self, peer: int, needs_reply: bool = True, omitted_ids: Container[str] = ()) -> None:
         """`peer` sends the certificates of `omitted_ids` again."""

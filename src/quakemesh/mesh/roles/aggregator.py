@@ -194,8 +194,13 @@ class Aggregator(RoleMachine):
             self._sample_members()
         is_urgent = poll.is_degraded and is_credible and not self._is_polled()
         self._pacer.add_weight(_POLL_WEIGHT if is_urgent else _AMPLITUDE_WEIGHT)
-        if poll.is_majority_missing and is_credible and health.is_prompt:
-            # An emergency certificate is distributed only after this node's own probe has timed out.
+        if (
+            poll.is_majority_missing
+            and is_credible
+            and health.is_prompt
+            and self._member.may_address_committee
+        ):
+            # This node's timeout then overlaps the detection.
             self._majority_monitor.request_results(2 * TIMEOUT_S_MIN)
         self._poll_time = now
         if self._sent_offline_nodes or self._sent_late_nodes or self._list_recent_picks():

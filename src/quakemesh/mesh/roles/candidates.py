@@ -156,11 +156,11 @@ class Candidates:
             self._probes.request_indirect_results(failed, standbys, age_s_max, self._list_next_tier())
 
     def _list_next_tier(self) -> Ranking:
-        """Return the default replicas of the role to which this one reports."""
+        """Return the default replicas of the role to which this one reports, if this node may address them."""
         topology = self._member.roster.topology
         if self.role is Role.AGGREGATOR and (district := topology.get_district(self.ranking[0])) is not None:
             return topology.rank_associators(district)[:REPLICA_COUNT]
-        return self._member.chain.current.members
+        return self._member.chain.current.members if self._member.may_address_committee else ()
 
     def _advance_search(self, start_time: float, width_min: int = 0) -> None:
         """Ask about the next candidates: for each missing responder, as many as have failed so far.
