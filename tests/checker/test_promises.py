@@ -375,14 +375,12 @@ class TestDetection:
         deliver_alert(history, build_alert(history), time, "n9")
         assert list_violations(history) == expected
 
-    @pytest.mark.parametrize(
-        ("is_emergency", "expected"), [(True, set()), (False, {"no_missed_quake: late_warning"})]
-    )
-    def test_node_that_can_only_receive_is_due_a_regular_alert(self, is_emergency, expected):
+    @pytest.mark.parametrize("is_emergency", [True, False])
+    def test_node_that_can_only_receive_is_due_every_alert(self, is_emergency):
         history = replace(build_silent_history(), outages=[Outage("n9", "no_outbound", 90.0, 110.0)])
         for time, node_id in ((100.8, "n5"), (111.0, "n9")):
             deliver_alert(history, build_alert(history, is_emergency=is_emergency), time, node_id)
-        assert list_violations(history) == expected
+        assert list_violations(history) == {"no_missed_quake: late_warning"}
 
     @pytest.mark.parametrize(("delay_s", "is_false"), [(3.0, False), (5.0, True)])
     def test_alert_on_picks_in_the_coda_is_false(self, delay_s, is_false):

@@ -416,7 +416,7 @@ class MeshNode:
                     self._gossip.handle_message(sender, message)
                 case messages.ArchiveNotice() | messages.ArchiveQuery() | messages.ArchivePage():
                     self._gossip.handle_message(sender, message)
-                case messages.TrustNotice() | messages.LinkAnnouncement():
+                case messages.TrustNotice() | messages.TrustQuery() | messages.LinkAnnouncement():
                     self._gossip.handle_message(sender, message)
                 case messages.Accepted() if self._member.cell is None:
                     self._gossip.handle_votes(sender, message)
@@ -453,6 +453,7 @@ class MeshNode:
         else:
             self._periodic_timer.start(self._scheduler.add_jitter(HEARTBEAT_INTERVAL_S))
             self._routes.get_cell_route(self._member.cell).send_heartbeat()
+            self._routes.recheck_associators()
         self._roles.request_regular_membership()
         self._roles.stop_idle_roles()
 

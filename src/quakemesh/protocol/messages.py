@@ -24,8 +24,9 @@ from quakemesh.protocol.alerts import (
     Votes,
 )
 from quakemesh.protocol.epoch_chain import EpochId
+from quakemesh.protocol.keys import Signature
 from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
-from quakemesh.protocol.topology import CELL_SIZE_MAX
+from quakemesh.protocol.topology import CELL_SIZE_MAX, REPLICA_COUNT
 from quakemesh.seismology.types import PhaseHint, ShakingPeak, Solution
 
 EVENT_RECORD_COUNT_MAX = 5
@@ -116,7 +117,7 @@ class Poll(_Record, frozen=True, tag=5):
 
     `is_degraded`: many peers have just failed, so a sample of the members is not enough.
     `is_fragment`: the district may have too few live nodes for a quorum, so report to its neighbors too.
-    `is_majority_missing`: an alert would be an emergency one, so probe the committee ahead of it.
+    `is_majority_missing`: an alert would be an emergency one, so a small network probes the committee.
     """
 
     is_degraded: bool = False
@@ -245,6 +246,33 @@ class Endorsement(_Record, frozen=True, tag=14):
     vote: Vote
 
 
+class TrustSignature(_Record, frozen=True):
+    """An associator acts on the emergency versions of an event that expire by `expiry_time_ms`."""
+
+    node_index: NodeIndex
+    expiry_time_ms: SafeInteger
+    signature: Signature
+
+
+class TrustNotice(_Record, frozen=True, tag=41):
+    """From an associator to other districts, and down the tiers of its own.
+
+    `associators` are the best candidates of the district that the sender has not missed. `is_vouched` says
+    that the sender trusts the event itself, which convinces only a member that cannot send.
+    """
+
+    event_id: EventId
+    signatures: Annotated[tuple[TrustSignature, ...], Meta(max_length=REPLICA_COUNT)]
+    associators: Annotated[tuple[NodeIndex, ...], Meta(max_length=REPLICA_COUNT)] = ()
+    is_vouched: bool = False
+
+
+class TrustQuery(_Record, frozen=True, tag=50):
+    """Asks a replica of the tier above for its `TrustNotice`."""
+
+    event_id: EventId
+
+
 class Announcement(_Record, frozen=True, tag=15):
     """A certificate, which the receiver distributes to the tier below `role`.
 
@@ -257,14 +285,7 @@ class Announcement(_Record, frozen=True, tag=15):
     age_ms: Annotated[int, Meta(ge=0, le=AGE_MS_MAX)] | None = 0
     is_archived: bool = False
     is_untrusted: bool = False
-    is_vouched: bool = False
-    """It counts as a `TrustNotice`."""
-
-
-class TrustNotice(_Record, frozen=True, tag=41):
-    """From a replica to the tier below it: the sender acts on the emergency certificates of `event_id`."""
-
-    event_id: EventId
+    notice: TrustNotice | None = None
 
 
 class DeliveryReport(_Record, frozen=True, tag=40):
@@ -363,6 +384,7 @@ CommitteeMessage = (
 GossipMessage = (
     Announcement
     | TrustNotice
+    | TrustQuery
     | DeliveryReport
     | Inventory
     | EpochUpdate

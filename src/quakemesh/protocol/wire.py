@@ -64,6 +64,10 @@ def encode_datagram(link_key: bytes, header: Header, message: Message) -> bytes:
     return content + _compute_tag(link_key, content)
 
 
+def fits_datagram(message: Message) -> bool:
+    return _HEADER.size + len(_ENCODER.encode(message)) + _TAG_BYTES <= MESSAGE_DATAGRAM_BYTES_MAX
+
+
 def encode_frame(link_key: bytes, sender: int, counter: int, frame: Frame) -> bytes:
     content = _HEADER.pack(PROTOCOL_VERSION, _HAS_FRAME, sender, counter) + _ENCODER.encode(frame)
     return content + _compute_tag(link_key, content)

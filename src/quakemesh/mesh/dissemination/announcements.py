@@ -9,9 +9,7 @@ from quakemesh.protocol.messages import Announcement, Role
 
 def build_announcement(role: Role, entry: TableEntry) -> Announcement:
     is_untrusted = not (entry.is_trusted or entry.distributed_roles)
-    return Announcement(
-        role, entry.certificate, age_ms=None, is_untrusted=is_untrusted, is_vouched=entry.is_trusted
-    )
+    return Announcement(role, entry.certificate, age_ms=None, is_untrusted=is_untrusted)
 
 
 def announce_entry(

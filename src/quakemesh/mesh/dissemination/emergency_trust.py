@@ -1,6 +1,7 @@
-"""Delivers an emergency certificate once this member, or two replicas above it, miss the regular majority."""
+"""Delivers an emergency certificate once this member, or two associators, miss the regular majority."""
 
-from collections.abc import Callable, Iterable
+import math
+from collections.abc import Callable, Iterable, Sequence
 
 from quakemesh.mesh.context import NodeContext, NodePart
 from quakemesh.mesh.dissemination.announcements import announce_entry
@@ -8,7 +9,8 @@ from quakemesh.mesh.dissemination.deliverer import Deliverer
 from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.dissemination.trust_notices import TrustNotices
-from quakemesh.protocol.messages import Announcement, Role, TrustNotice
+from quakemesh.mesh.timers import Timer
+from quakemesh.protocol.messages import Announcement, Role, TrustNotice, TrustQuery
 
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.5
@@ -16,6 +18,9 @@ _EXCHANGE_INTERVAL_S = 0.5
 _ANSWER_WAIT_S = 0.9
 _OFFER_INTERVAL_S = 1.0
 _OFFER_COUNT = 6
+# How many members of a large network's lower tiers ask the committee: at once, and then in each second.
+_TURN_BURST = 200
+_TURN_RATE_PER_S = 200.0
 
 
 class EmergencyTrust(NodePart):
@@ -35,41 +40,71 @@ class EmergencyTrust(NodePart):
         self._exchange_timer = self._scheduler.create_timer(self._exchange_with_committee)
         self._review_timer = self._scheduler.create_timer(self._review_distributed_entries)
         self._consult_timer = self._scheduler.create_timer(self._consult_for_unconfirmed_entries)
-        self._notices = TrustNotices(context)
+        self._turn_timer = self._scheduler.create_timer(self._probe_in_turn)
+        self.notices = TrustNotices(context)
         self._offer_timer = self._scheduler.create_timer(self._offer_to_absent_member)
         self._remaining_offer_count = 0
         deliverer.on_trusted = self._handle_trusted_entry
 
-    def handle_notice(self, sender: int, notice: TrustNotice) -> None:
-        self._notices.add_notice(sender, notice.event_id)
+    def handle_notice(self, sender: int, notice: TrustNotice, is_repair: bool = False) -> None:
+        self.notices.add_notice(sender, notice, is_repair)
         self._deliver_vouched_entries()
+        entries = [entry for entry in self._events if entry.alert.event_id == notice.event_id]
+        if not (self._member.may_address_committee or (entries and all(item.is_trusted for item in entries))):
+            self.notices.check_notice(sender, notice)
+
+    def handle_query(self, sender: int, query: TrustQuery) -> None:
+        if self._member.roster.topology.get_district(sender) != self._member.district:
+            return
+        for entry in self._events:
+            is_queried = entry.is_emergency and entry.alert.event_id == query.event_id
+            if is_queried and (notice := self.notices.build_notice(entry)):
+                self._channel.send(sender, notice)
 
     def handle_announcement(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
         """A sender that acts on an emergency certificate misses the majority, and sends no regular one."""
-        if self._counts_as_notice(announcement) and not entry.is_trusted:
-            self.handle_notice(sender, TrustNotice(entry.alert.event_id))
-        if not (entry.is_trusted or announcement.is_untrusted):
-            entry.is_from_replica |= self._routes.is_own_replica(sender)
-            self._exchange_timer.start(2 * self._detector.health.timeout_s)
-            self._review_timer.start(_EXCHANGE_INTERVAL_S)
+        if entry.is_trusted and entry.is_emergency:
+            self.notices.sign_entry(entry)
+        if entry.is_trusted or announcement.is_untrusted:
+            return
+        is_from_replica = self._routes.is_own_replica(sender)
+        entry.is_from_replica |= is_from_replica
+        if is_from_replica and announcement.notice is not None:
+            entry.is_vouched_by_replica |= announcement.notice.is_vouched
+        self._exchange_timer.start(2 * self._detector.health.timeout_s)
+        self._review_timer.start(_EXCHANGE_INTERVAL_S)
+        if announcement.role is Role.AGGREGATOR and not self._member.may_address_committee:
+            entry.announcing_associator = sender
+            self.notices.check_associator(sender)
+            self.handle_results()
+        elif announcement.role is Role.ASSOCIATOR and not self._member.may_address_committee:
+            self.consult_committee(entry)
 
-    def review_entry(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
-        if self._counts_as_notice(announcement):
-            self._notices.add_notice(sender, entry.alert.event_id)
-        if self._is_vouched(entry) or self._majority_monitor.is_majority_missing(_FAILURE_AGE_S_MAX):
+    def review_entry(self, entry: TableEntry, sender: int) -> None:
+        if self.notices.is_vouched(entry.alert) or self._majority_monitor.is_majority_missing(
+            _FAILURE_AGE_S_MAX
+        ):
+            self.notices.forward_signatures()
             self._deliverer.deliver_entry(entry)
-        elif self._notices.count_senders(entry.alert.event_id) and not self._member.has_upper_role:
-            # The second notice is probably on its way, and the probes of a whole city would delay it.
+        elif self.notices.count_signers(entry.alert) and not self._member.has_upper_role:
+            # The second signature is probably on its way.
             self._consult_timer.start(self._detector.health.answer_delay_s)
         elif self._member.cell is not None or sender not in self._member.chain.current.members:
             self.consult_committee(entry)
 
     def handle_results(self) -> None:
-        """Distribute once the majority is silent, so that the timeouts of all tiers run in parallel."""
-        if not self._majority_monitor.is_majority_silent():
-            return
+        """Distribute once the majority is silent, so that the timeouts of all tiers run in parallel.
+
+        An aggregator that may not probe the majority does so once an associator has.
+        """
+        self.notices.forward_signatures()
         for entry in self._events:
-            if not entry.is_trusted and entry.can_start_warning(self._clock) and self._may_trust(entry):
+            if entry.is_trusted or not (entry.can_start_warning(self._clock) and self._may_trust(entry)):
+                continue
+            associator = entry.announcing_associator
+            if self._majority_monitor.is_majority_silent() or (
+                associator is not None and self.notices.is_probable_associator(associator)
+            ):
                 self._deliverer.distribute_untrusted_entry(entry)
 
     def handle_suspects_changed(self) -> None:
@@ -78,25 +113,29 @@ class EmergencyTrust(NodePart):
         untrusted = [entry for entry in self._events if not entry.is_trusted and self._may_trust(entry)]
         if untrusted and self._majority_monitor.is_majority_missing(_FAILURE_AGE_S_MAX):
             self._deliver_entries(untrusted)
-        elif untrusted:
-            self._complete_probe(untrusted)
+        else:
+            self._complete_probe(list(filter(self._may_probe, untrusted)))
 
     def consult_committee(self, entry: TableEntry) -> None:
         """Start the probe that decides whether an emergency certificate is trusted."""
-        alert = entry.alert
         if self._member.cell is None:
             # A gateway may reach both sides of a partition, so it passes the certificate on.
             announce_entry(self._channel, self._member.chain.current.members, Role.MEMBER, entry)
-        elif alert.is_live(self._clock.wall) or any(
-            map(self._deliverer.has_delivered, alert.related_event_ids)
-        ):
+        elif self._is_needed(entry) and self._may_probe(entry):
             self._majority_monitor.request_results(_PROBE_AGE_S_MAX)
+        elif self._is_needed(entry):
+            self._schedule_turn(self._turn_timer, self._detector.health.timeout_s)
 
     def _handle_trusted_entry(self, entry: TableEntry) -> None:
-        self._notices.send_notices(entry)
+        self.notices.sign_entry(entry)
         if entry.is_first_delivery and entry.can_start_warning(self._clock):
             self._remaining_offer_count = _OFFER_COUNT
-            self._offer_timer.start(self._add_jitter(_OFFER_INTERVAL_S * self._detector.health.slowdown))
+            self._schedule_offer()
+
+    def _schedule_offer(self) -> None:
+        self._schedule_turn(
+            self._offer_timer, self._add_jitter(_OFFER_INTERVAL_S * self._detector.health.slowdown)
+        )
 
     def _offer_to_absent_member(self) -> None:
         """A member that has trusted others' word may be the only one that reaches the majority.
@@ -114,37 +153,49 @@ class EmergencyTrust(NodePart):
             return
         self._remaining_offer_count -= 1
         if self._remaining_offer_count:
-            self._offer_timer.start(self._add_jitter(_OFFER_INTERVAL_S * self._detector.health.slowdown))
+            self._schedule_offer()
         peer = absent[(self._member.node_index + self._remaining_offer_count) % len(absent)]
         self._channel.send(peer, self._member.build_heartbeat(self._events.digest, Role.MEMBER))
 
-    def _is_vouched(self, entry: TableEntry) -> bool:
-        """The votes of witnesses replace one notice to a lower tier, but never a timeout."""
-        sender_count = self._notices.count_senders(entry.alert.event_id)
-        is_lower_tier = not self._member.has_upper_role
-        return sender_count > 1 or (
-            sender_count == 1 and is_lower_tier and self._is_signed_by_witnesses(entry)
-        )
+    def _may_probe(self, entry: TableEntry) -> bool:
+        """In a district without picks, a substitute distributes `entry` before its role has started."""
+        return self._member.may_address_committee or Role.ASSOCIATOR in entry.requested_roles
 
-    def _counts_as_notice(self, announcement: Announcement) -> bool:
-        """A repair after a partition must not pass that side's trust to the roles of the majority's side."""
-        return announcement.is_vouched and (
-            announcement.role is not Role.MEMBER or not self._member.active_roles
-        )
+    def _get_turn_interval_s(self) -> float:
+        """Return the time over which the other members spread their requests, to share one budget."""
+        if self._member.may_address_committee:
+            return 0.0
+        return max(0, len(self._member.roster) - _TURN_BURST) / _TURN_RATE_PER_S
 
-    def _is_signed_by_witnesses(self, entry: TableEntry) -> bool:
-        """Their leader has timed out on the majority. In a small network, too many members are witnesses."""
-        member, committee = self._member, self._member.chain.current.members
-        if member.is_network_small or member.node_index in committee:
-            return False
-        witnesses = {*committee, *member.roster.topology.witnesses}
-        return all(vote.node_index in witnesses for vote in entry.certificate.votes)
+    def _schedule_turn(self, timer: Timer, delay_s: float) -> None:
+        """A running `timer` is left alone, since the earliest of several draws would exceed the budget."""
+        if timer.deadline == math.inf:
+            interval_s = self._get_turn_interval_s()
+            turn_s = self._rng.uniform(0, interval_s) if interval_s else 0.0
+            timer.start(max(delay_s + turn_s, timer.last_run_time + interval_s - self._clock.monotonic))
+
+    def _probe_in_turn(self) -> None:
+        """Where links are not transitive, the tier above may not know what this member reaches."""
+        if any(
+            not entry.is_trusted and entry.has_authority and self._is_needed(entry) for entry in self._events
+        ):
+            self._majority_monitor.request_results(_PROBE_AGE_S_MAX)
+        if self._events.list_unconfirmed_entries(self._clock):
+            self._send_inventory(self._member.chain.current.members)
+            self._schedule_turn(self._turn_timer, _EXCHANGE_INTERVAL_S * self._detector.health.slowdown)
+
+    def _is_needed(self, entry: TableEntry) -> bool:
+        alert = entry.alert
+        return alert.is_live(self._clock.wall) or any(
+            map(self._deliverer.has_delivered, alert.related_event_ids)
+        )
 
     def _deliver_vouched_entries(self) -> None:
+        self.notices.forward_signatures()
         if entries := [
             entry
             for entry in self._events
-            if not entry.is_trusted and entry.has_authority and self._is_vouched(entry)
+            if not entry.is_trusted and entry.has_authority and self.notices.is_vouched(entry.alert)
         ]:
             self._deliver_entries(entries)
 
@@ -155,28 +206,45 @@ class EmergencyTrust(NodePart):
 
     def _exchange_with_committee(self) -> None:
         """Give the majority the certificates that this member has refused, and fetch the regular ones."""
-        if not self._events.list_unconfirmed_entries(self._clock):
+        if not (entries := self._events.list_unconfirmed_entries(self._clock)):
             return
         self._exchange_timer.start(self._add_jitter(_EXCHANGE_INTERVAL_S * self._detector.health.slowdown))
-        members = self._member.chain.current.members
+        if any(map(self._may_probe, entries)):
+            self._send_inventory(self._member.chain.current.members)
+        else:
+            self._ask_tier_above(entries)
+
+    def _ask_tier_above(self, entries: list[TableEntry]) -> None:
+        is_aggregator = any(Role.AGGREGATOR in entry.requested_roles for entry in entries)
+        route = self._routes.get_own_route(Role.ASSOCIATOR if is_aggregator else Role.AGGREGATOR)
+        if replicas := [peer for peer in route.get_replicas() if peer != self._member.node_index]:
+            self._send_inventory(replicas)
+        for entry in entries:
+            query = TrustQuery(entry.alert.event_id)
+            self._channel.broadcast(replicas, query, query)
+        self.notices.repeat_probes()
+
+    def _send_inventory(self, peers: Sequence[int]) -> None:
         self._exchange_count += 1
-        self._repair.send_inventory(members[(self._member.node_index + self._exchange_count) % len(members)])
+        self._repair.send_inventory(peers[(self._member.node_index + self._exchange_count) % len(peers)])
 
     def _review_distributed_entries(self) -> None:
         """This member's own replicas miss the majority, so less evidence of its failure is needed."""
         unconfirmed = self._events.list_unconfirmed_entries(self._clock)
         entries = [entry for entry in unconfirmed if entry.is_from_replica]
         connectivity = self._detector.connectivity
-        if entries or (unconfirmed and connectivity.is_isolated):
-            self._review_timer.start(_EXCHANGE_INTERVAL_S)
-        if unconfirmed and connectivity.is_receive_only:
-            # It suspects nobody, but is as cut off from the majority as the side of a partition.
-            self._deliver_entries(filter(self._may_trust, unconfirmed))
-        elif entries:
+        if not entries:
+            return
+        self._review_timer.start(_EXCHANGE_INTERVAL_S)
+        if connectivity.is_receive_only:
+            # It can probe nobody, so it depends on the word of its replicas.
+            self._deliver_entries(entry for entry in entries if entry.is_vouched_by_replica)
+        else:
             self._check_usable_majority(entries)
 
     def _check_usable_majority(self, entries: list[TableEntry]) -> None:
-        self._majority_monitor.request_results(_PROBE_AGE_S_MAX)
+        if any(map(self._may_probe, entries)):
+            self._majority_monitor.request_results(_PROBE_AGE_S_MAX)
         epoch = self._member.chain.current
         if len(epoch.members) - sum(map(self._is_member_unusable, epoch.members)) < epoch.majority:
             self._deliver_entries(entries)

@@ -40,6 +40,7 @@ from quakemesh.protocol.messages import (
     LinkAnnouncement,
     Role,
     TrustNotice,
+    TrustQuery,
 )
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
@@ -61,8 +62,10 @@ class Gossip(NodePart):
         self._repair = Repair(context)
         self._fallback_repair = FallbackRepair(context, self._repair)
         self._deadlines = Deadlines(context, self._repair, clock_monitor, on_events_changed)
-        self._channel.stamp_announcement = self._deadlines.stamp_announcement
         self._emergency_trust = EmergencyTrust(context, self._deliverer, self._repair, on_events_changed)
+        self._channel.stamp_announcement = lambda announcement: self._emergency_trust.notices.attach_notice(
+            self._deadlines.stamp_announcement(announcement)
+        )
         self._archive_server = ArchiveServer(self._member, self._scheduler, self._channel, self._events)
         self._archive_reader = ArchiveReader(
             self._member, self._scheduler, self._channel, self._health, self._events
@@ -97,6 +100,8 @@ class Gossip(NodePart):
                 self._distributor.cell_distributor.shared_delivery.handle_report(sender, message)
             case TrustNotice():
                 self._emergency_trust.handle_notice(sender, message)
+            case TrustQuery():
+                self._emergency_trust.handle_query(sender, message)
             case ArchiveQuery():
                 self._archive_server.handle_query(sender, message)
                 # A node without an archive must still fetch what its descendants need.
@@ -228,6 +233,8 @@ class Gossip(NodePart):
 
     def _handle_announcement(self, sender: int, announcement: Announcement) -> None:
         certificate = announcement.certificate
+        if announcement.notice is not None:
+            self._emergency_trust.handle_notice(sender, announcement.notice, announcement.role is Role.MEMBER)
         if is_superseded(certificate, self._events.versions):
             if (entry := self._events.find_entry(certificate)) is not None:
                 self._handle_duplicate(entry, sender, announcement)
@@ -285,7 +292,7 @@ class Gossip(NodePart):
                 self._repair.send_inventory(sender)
             self._deliverer.deliver_entry(entry)
         else:
-            self._emergency_trust.review_entry(entry, sender, announcement)
+            self._emergency_trust.review_entry(entry, sender)
             self._emergency_trust.handle_announcement(entry, sender, announcement)
         if self._events.find_entry(certificate) is None:
             # The table evicted `entry` at once, so its archived record lacks the trust that it has gained.

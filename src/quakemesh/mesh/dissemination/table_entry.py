@@ -19,6 +19,10 @@ class TableEntry:
     """False once its signers are revoked: receivers with that roster need the alert issued again."""
     is_from_replica: bool = False
     """A holder of a role above this member has acted on this emergency certificate."""
+    is_vouched_by_replica: bool = False
+    """That holder trusts it."""
+    announcing_associator: int | None = None
+    """The latest peer that sent it to this member as to an aggregator."""
     deadline: float = -math.inf
     """When the alert expires on the monotonic clock. It is -inf while the age is unknown."""
     has_reused_time: bool = False

@@ -132,13 +132,20 @@ class Candidates:
         return responders if is_final else None
 
     def recheck_suspects(self) -> None:
-        """Ask about the best few suspects that outrank a replica, and a random few: a partition may heal."""
+        if self.probe_better_suspects():
+            self._probe_through_standbys(self.get_replicas(), SUSPECT_PROBE_INTERVAL_S)
+
+    def probe_better_suspects(self) -> bool:
+        """Ask about the best few suspects that outrank a replica, and a random few: a partition may heal.
+
+        Return whether there are any.
+        """
         replicas, count = self.get_replicas(), self._replica_count
         end = self.ranking.index(replicas[-1]) if len(replicas) == count else len(self.ranking)
         if suspects := list(filter(self._detector.is_suspected, self.ranking[:end])):
             self._probes.request_results(suspects[:count], SUSPECT_PROBE_INTERVAL_S, self._is_outside)
             self._probes.request_sample(suspects[count:], count, SUSPECT_PROBE_INTERVAL_S)
-            self._probe_through_standbys(replicas, SUSPECT_PROBE_INTERVAL_S)
+        return bool(suspects)
 
     def _probe_through_standbys(self, standbys: list[int], age_s_max: float) -> None:
         """Look for indirect paths to the failed candidates that outrank `standbys`, if they are a majority.
@@ -156,7 +163,7 @@ class Candidates:
             self._probes.request_indirect_results(failed, standbys, age_s_max, self._list_next_tier())
 
     def _list_next_tier(self) -> Ranking:
-        """Return the default replicas of the role to which this one reports, if this node may address them."""
+        """Return the default replicas of the role to which this one reports, if they may be addressed."""
         topology = self._member.roster.topology
         if self.role is Role.AGGREGATOR and (district := topology.get_district(self.ranking[0])) is not None:
             return topology.rank_associators(district)[:REPLICA_COUNT]

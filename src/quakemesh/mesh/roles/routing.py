@@ -61,6 +61,12 @@ class Routes:
             routes.append(self.get_committee_route())
         return sorted({replica for route in routes for replica in route.get_replicas()} - {member.node_index})
 
+    def recheck_associators(self) -> None:
+        """A member believes the signatures of substitutes while it suspects the better candidates."""
+        district = self._member.district
+        if district is not None and (route := self._routes.get((Role.ASSOCIATOR, district))):
+            route.probe_better_suspects()
+
     def handle_results(self) -> None:
         for route in self._routes.values():
             if not route.is_settled:

@@ -10,7 +10,7 @@ from quakemesh.simulation.checker.ground_truth import (
     QuakeTruth,
 )
 from quakemesh.simulation.checker.history import Receipt
-from quakemesh.simulation.checker.reachability import ANY_OUTAGE, INBOUND_OUTAGE, Side
+from quakemesh.simulation.checker.reachability import INBOUND_OUTAGE, Side
 from quakemesh.simulation.checker.verdict import Verdict
 
 DELIVERY_WINDOW_S = 2.0
@@ -30,9 +30,9 @@ def find_warning_deadline(truth: GroundTruth, quake: QuakeTruth, member_id: str)
     if not any(exemption.is_enrolling for exemption in exemptions):
         for first in map(truth.first_receipts.__getitem__, quake.event_ids):
             end_time = first.received_time + DELIVERY_WINDOW_S
-            # A member that cannot send cannot check an emergency certificate either.
-            kinds = ANY_OUTAGE if first.alert.is_emergency else INBOUND_OUTAGE
-            if reachability.is_reachable(member_id, first.receiver_id, quake.first_p_time, end_time, kinds):
+            if reachability.is_reachable(
+                member_id, first.receiver_id, quake.first_p_time, end_time, INBOUND_OUTAGE
+            ):
                 deadline = min(deadline, end_time)
     return deadline
 
