@@ -136,7 +136,8 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         if data.startswith(PROBE_PREFIX):
             self.reachability_monitor.handle_probe(data)
         elif self._is_started:
-            self._inbox.add_datagram(data, addr)
+            if not self._inbox.add_datagram(data, addr):
+                self.node.counters["dropped.inbox_full"] += 1
             self._schedule_batch()
 
     def replace_roster(self, roster: Roster) -> None:
@@ -170,7 +171,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
             if len(self._inbox) >= _BATCH_SIZE:
                 # A certificate may wait at the end of the socket's queue.
                 with contextlib.suppress(OSError):
-                    for _ in range(DATAGRAM_COUNT_MAX - len(self._inbox)):
+                    for _ in range(DATAGRAM_COUNT_MAX):
                         self.datagram_received(*self._socket.recvfrom(_READ_BYTES_MAX))
             for _ in range(min(len(self._inbox), _BATCH_SIZE)):
                 start_time = self._get_monotonic_time()

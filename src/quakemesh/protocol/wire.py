@@ -16,7 +16,7 @@ from nacl.exceptions import CryptoError
 from nacl.public import PrivateKey
 
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.frames import Frame
+from quakemesh.protocol.frames import Frame, RelayedDatagram, RelayRequest
 from quakemesh.protocol.messages import Message
 
 PROTOCOL_VERSION = 3
@@ -81,6 +81,17 @@ def has_frame(payload: bytes) -> bool:
 def peek_message_tag(payload: bytes) -> int | None:
     """Return the unauthenticated tag that follows the header of a message's array, or None for a frame."""
     return None if len(payload) <= _HEADER.size + 1 or has_frame(payload) else payload[_HEADER.size + 1]
+
+
+def peek_carried_tag(payload: bytes) -> int | None:
+    """Like `peek_message_tag`, but a relay's frame has the tag of the message that it carries."""
+    if len(payload) <= _HEADER.size + 1 or not has_frame(payload):
+        return peek_message_tag(payload)
+    try:
+        frame = decode_frame(payload)
+    except VerificationError:
+        return None
+    return peek_message_tag(frame.payload) if isinstance(frame, (RelayRequest, RelayedDatagram)) else None
 
 
 def decode_header(payload: bytes) -> Header:

@@ -30,6 +30,9 @@ _QUEUED_COUNT_MAX = 256
 _QUEUED_AGE_S_MAX = 1.0
 # A probe that waits longer is missed anyway.
 _EXPENDABLE_QUEUE_S_MAX = 0.25
+# For all senders together, while the uplink is full. That many probes take a tenth of it.
+_EXPENDABLE_RATE_PER_S = 120.0
+_EXPENDABLE_BURST = 48.0
 # A relayed frame, which has no tag, is an address offer.
 _EXPENDABLE_TAGS = (None, Ping.__struct_config__.tag, Heartbeat.__struct_config__.tag)
 
@@ -51,6 +54,7 @@ class DatagramRelay:
         self._table = table
         self._validator = validator
         self._total_bucket = TokenBucket(_TOTAL_RATE_PER_S, _TOTAL_BURST)
+        self._expendable_bucket = TokenBucket(_EXPENDABLE_RATE_PER_S, _EXPENDABLE_BURST)
         self._sender_buckets: LRUCache[int, TokenBucket] = LRUCache(_SENDER_COUNT_MAX)
         self._admission_times: LRUCache[int, float] = LRUCache(_SENDER_COUNT_MAX)
         self._queue: deque[_QueuedFrame] = deque(maxlen=_QUEUED_COUNT_MAX)
@@ -110,7 +114,8 @@ class DatagramRelay:
             return uplink.is_idle
         if uplink.total_queue_s <= _EXPENDABLE_QUEUE_S_MAX or not _is_expendable(request.payload, header):
             return True
-        if now - self._admission_times.get(header.sender, -math.inf) < _EXPENDABLE_QUEUE_S_MAX:
+        is_due = now - self._admission_times.get(header.sender, -math.inf) >= _EXPENDABLE_QUEUE_S_MAX
+        if not (is_due and self._expendable_bucket.take_token(now)):
             return False
         self._admission_times[header.sender] = now
         return True

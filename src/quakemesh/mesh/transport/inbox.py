@@ -1,47 +1,88 @@
 """The datagrams that a busy member has read from its socket, and has not handled yet.
 
-A quake's reports can queue for seconds. A certificate or a vote overtakes them. So do probes and
-acknowledgements, whose delay would start a failover that adds to the load.
+A quake's reports can queue for seconds. A certificate or a vote overtakes everything. Next come probes and
+acknowledgements, whose delay would start a failover that adds to the load, and then the proposals.
 """
 
 from collections import deque
+from enum import IntEnum
 
 from quakemesh.protocol import messages, wire
 from quakemesh.protocol.roster import Address
 
 DATAGRAM_COUNT_MAX = 2000
 
-_BULK_TAGS = frozenset(
-    message_type.__struct_config__.tag
-    for message_type in (
+_STREAK_LENGTH_MAX = 4
+
+
+class _Priority(IntEnum):
+    WARNING = 0
+    LIVENESS = 1
+    PROPOSAL = 2
+    REPORT = 3
+
+
+_MESSAGE_TYPES = {
+    _Priority.WARNING: (
+        messages.Announcement,
+        messages.TrustNotice,
+        messages.Prepare,
+        messages.Promise,
+        messages.Accept,
+        messages.Accepted,
+        messages.Reject,
+    ),
+    _Priority.PROPOSAL: (messages.Proposal, messages.ShakingReport),
+    _Priority.REPORT: (
         messages.PickReport,
         messages.Summary,
-        messages.Proposal,
         messages.Poll,
         messages.Heartbeat,
         messages.Inventory,
-    )
-)
+        messages.TrustQuery,
+    ),
+}
+_TAG_PRIORITIES: dict[object, _Priority] = {
+    message_type.__struct_config__.tag: priority
+    for priority, message_types in _MESSAGE_TYPES.items()
+    for message_type in message_types
+}
 
 
 class Inbox:
-    """Each of the two queues keeps its order and has its own limit, so reports displace no certificate."""
+    """Each priority has a queue with its own limit, so a flood of one kind displaces no other.
+
+    After a few datagrams in a row, a queue lets one of a lower priority pass, so a flood starves none either.
+    """
 
     def __init__(self) -> None:
-        self._urgent: deque[tuple[bytes, Address]] = deque()
-        self._bulk: deque[tuple[bytes, Address]] = deque()
+        self._queues: list[deque[tuple[bytes, Address]]] = [deque() for _ in _Priority]
+        self._streak_lengths = [0] * len(_Priority)
+        self._count = 0
 
     def __len__(self) -> int:
-        return len(self._urgent) + len(self._bulk)
+        return self._count
 
-    def add_datagram(self, payload: bytes, source: Address) -> None:
-        queue = self._bulk if wire.peek_message_tag(payload) in _BULK_TAGS else self._urgent
-        if len(queue) < DATAGRAM_COUNT_MAX:
+    def add_datagram(self, payload: bytes, source: Address) -> bool:
+        """Return False if its queue is full."""
+        queue = self._queues[_TAG_PRIORITIES.get(wire.peek_carried_tag(payload), _Priority.LIVENESS)]
+        if has_room := len(queue) < DATAGRAM_COUNT_MAX:
             queue.append((payload, source))
+            self._count += 1
+        return has_room
 
     def pop_datagram(self) -> tuple[bytes, Address]:
-        return (self._urgent or self._bulk).popleft()
+        remaining_count = self._count
+        for priority, queue in enumerate(self._queues):
+            remaining_count -= len(queue)
+            if queue and not (remaining_count and self._streak_lengths[priority] == _STREAK_LENGTH_MAX):
+                self._streak_lengths[priority] = self._streak_lengths[priority] + 1 if remaining_count else 0
+                self._count -= 1
+                return queue.popleft()
+            self._streak_lengths[priority] = 0
+        raise IndexError("the inbox is empty")
 
     def clear(self) -> None:
-        self._urgent.clear()
-        self._bulk.clear()
+        for queue in self._queues:
+            queue.clear()
+        self._count = 0

@@ -56,7 +56,8 @@ class ChargedHost(VirtualHost):
 
     def receive_datagram(self, payload: bytes, source: Address) -> None:
         if self.node is not None:
-            self._datagrams.add_datagram(payload, source)
+            if not self._datagrams.add_datagram(payload, source):
+                self.node.counters["dropped.inbox_full"] += 1
             self._request_core()
 
     def report_picker_output(self, output: Trigger | AmplitudeUpdate) -> None:
