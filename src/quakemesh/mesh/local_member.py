@@ -10,6 +10,7 @@ from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.messages import Heartbeat, Role
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.topology import SMALL_NETWORK_SIZE
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
@@ -17,7 +18,7 @@ HEARTBEAT_INTERVAL_S = 20.0
 """With its jitter, this stays within the lifetime of a router's UDP mapping."""
 IDLE_TIMEOUT_S = 2 * HEARTBEAT_INTERVAL_S
 
-_SMALL_NETWORK_SIZE = 200
+_SMALL_NETWORK_SIZE = SMALL_NETWORK_SIZE
 _DENSE_CELL_KM_MAX = 2.5
 _ROSTER_SPREAD_S = 600.0
 

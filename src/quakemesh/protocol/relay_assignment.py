@@ -66,11 +66,11 @@ class RelayAssignment:
         # Unlike the number of a cell, its first member rarely changes with the roster version.
         seed = int(members[0])
         cells = self._list_district_cells(seed)
-        eligible = self._shuffle_reachable(np.concatenate(cells), seed, _CELLS_PER_RELAY / len(cells))
+        eligible = self._shuffle_unreserved(np.concatenate(cells), seed, _CELLS_PER_RELAY / len(cells))
         outside = [node for node in eligible if topology.get_cell(node) != cell]
         # Relays are needed most when the aggregators have failed.
         aggregators = topology.rank_aggregators(cell)[:REPLICA_COUNT]
-        inside = sorted(self._shuffle_reachable(members, seed), key=aggregators.__contains__)
+        inside = sorted(self._shuffle_unreserved(members, seed), key=aggregators.__contains__)
         gateways = self._shuffle_reachable(np.array(roster.gateway_indexes, dtype=np.int64), seed)
         if len(roster.sensor_indexes) <= _GATEWAY_CLIENT_COUNT_MAX:
             homes = (inside[:1] + outside + inside[1:])[: RELAY_COUNT - bool(gateways)]
@@ -80,7 +80,7 @@ class RelayAssignment:
 
     def _compute_spare_relays(self, cell: int) -> tuple[int, ...]:
         seed, relays = int(self._roster.topology.cell_members[cell][0]), self._select_cell_relays(cell)
-        homes = self._shuffle_reachable(np.concatenate(self._list_district_cells(seed)), seed)
+        homes = self._shuffle_unreserved(np.concatenate(self._list_district_cells(seed)), seed)
         return tuple(home for home in homes if home not in relays)[:_SPARE_COUNT]
 
     def _compute_ipv6_relays(self, cell: int) -> tuple[int, ...]:
@@ -99,6 +99,15 @@ class RelayAssignment:
         topology = self._roster.topology
         cells = topology.district_cells[cast(int, topology.get_district(node_index))]
         return topology.cell_members[cells.start : cells.stop]
+
+    def _shuffle_unreserved(self, members: IndexArray, seed: int, share: float = 1.0) -> list[int]:
+        """`seed` is a node of the same district. Its reserved nodes relay only if it has too few others."""
+        topology = self._roster.topology
+        reserved = topology.list_reserved_nodes(cast(int, topology.get_district(seed)))
+        district_nodes = np.concatenate(self._list_district_cells(seed))
+        if np.count_nonzero(self._roster.is_reachable[np.setdiff1d(district_nodes, reserved)]) >= RELAY_COUNT:
+            members = members[~np.isin(members, reserved)]
+        return self._shuffle_reachable(members, seed, share)
 
     def _shuffle_reachable(self, members: IndexArray, seed: int, share: float = 1.0) -> list[int]:
         """Return about `share` of the reachable `members`, ordered by rendezvous hashing."""

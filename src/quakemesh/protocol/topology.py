@@ -23,6 +23,10 @@ CELL_SIZE_MAX = 48
 DISTRICT_SIZE_MAX = 1536
 COMMITTEE_CANDIDATE_COUNT = 128
 WITNESS_COUNT = 30
+SMALL_NETWORK_SIZE = 200
+
+_NODES_PER_RESERVED_CANDIDATE = 100
+_RESERVED_CANDIDATE_COUNT_MIN = 5
 
 _FRAGMENT_DISTRICT_COUNT_MIN = 6
 _FRAGMENT_DISTRICT_COUNT_MAX = 48
@@ -117,6 +121,9 @@ class Topology:
         self._cell_centers = np.array([self._compute_center(members) for members in self.cell_members])
         self._covered_cells = self._compute_coverage()
         self.committee_ranking = self._rank_committee()
+        self._is_large = len(sensor_indexes) > SMALL_NETWORK_SIZE
+        count = max(len(sensor_indexes) // _NODES_PER_RESERVED_CANDIDATE, _RESERVED_CANDIDATE_COUNT_MIN)
+        self._reserved_candidates = self.witnesses[:count] if self._is_large else ()
 
     def get_cell(self, node_index: int) -> int | None:
         """Return None for a gateway or a revoked member, or one that a later roster version adds."""
@@ -165,6 +172,14 @@ class Topology:
         """The nodes that confirm a committee's epoch, and that are told of its successor at once."""
         return self.committee_ranking[:WITNESS_COUNT]
 
+    def list_reserved_nodes(self, district: int) -> Ranking:
+        """Return the nodes that should neither aggregate nor relay in `district`, to keep their uplinks free.
+
+        They are the best committee candidates and its default associators. A small network can spare none.
+        """
+        associators = self.rank_associators(district)[:REPLICA_COUNT] if self._is_large else ()
+        return (*self._reserved_candidates, *associators)
+
     def _rank_committee(self) -> Ranking:
         members = np.flatnonzero(self._node_cells >= 0)
         cells = self._node_cells[members].astype(np.int64)
@@ -172,11 +187,13 @@ class Topology:
         return self._rank_members(members, _COMMITTEE_POINT, domains, COMMITTEE_CANDIDATE_COUNT)
 
     def _rank_aggregators(self, cell: int) -> Ranking:
-        return self._rank_members(self.cell_members[cell], _AGGREGATOR_POINT, [])
+        reserved = self.list_reserved_nodes(self._cell_districts[cell])
+        return self._rank_members(self.cell_members[cell], _AGGREGATOR_POINT, [], reserved=reserved)
 
     def _rank_associators(self, district: int) -> Ranking:
         members = np.concatenate([self.cell_members[cell] for cell in self.district_cells[district]])
-        return self._rank_members(members, _ASSOCIATOR_POINT, [self._node_cells[members]])
+        domains = [self._node_cells[members]]
+        return self._rank_members(members, _ASSOCIATOR_POINT, domains, reserved=self._reserved_candidates)
 
     def _rank_members(
         self,
@@ -184,11 +201,15 @@ class Topology:
         role_point: float,
         failure_domains: Sequence[IndexArray],
         count: int | None = None,
+        reserved: Ranking = (),
     ) -> Ranking:
         """Order `members` by the distance of their hash from `role_point`, taking one per domain in turn.
 
-        Sites are the smallest domains, and `failure_domains` are the larger ones.
+        Sites are the smallest domains, and `failure_domains` are the larger ones. The `reserved` nodes
+        have another role, and come last.
         """
+        is_reserved = np.isin(members, reserved)
+        last_members, members = members[is_reserved].tolist(), members[~is_reserved]
         order = np.argsort(np.abs(hash_indexes(members, self._seed) / 2.0**64 - role_point), kind="stable")
         is_deferred = ~self._is_reachable[members]
         order = order[np.argsort(is_deferred[order], kind="stable")]
@@ -199,7 +220,7 @@ class Topology:
         for domains in failure_domains:
             order = order[np.argsort(_count_earlier_occurrences(domains[order]), kind="stable")]
         order = order[np.argsort(is_deferred[order], kind="stable")]
-        return tuple(members[order[:count]].tolist())
+        return (*members[order[:count]].tolist(), *last_members)
 
     def _compute_coverage(self) -> list[IndexArray]:
         # Coverage has a minimum size, so that a small district at the edge of a large network is
