@@ -16,7 +16,7 @@ from support.protocol.signing import sign_certificate
 def send_burst(uplink):
     """Send what takes 1 Mbit/s 0.2 s."""
     for _ in range(25):
-        uplink.add_datagram(bytes(972), "Announcement")
+        uplink.add_datagram(bytes(972))
     return uplink.get_burst()
 
 

@@ -25,6 +25,7 @@ from quakemesh.mesh.clock import STEP_CHECK_INTERVAL_S, Instant
 from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.mesh.transport.inbox import DATAGRAM_COUNT_MAX, Inbox
+from quakemesh.mesh.transport.priority import Priority, get_priority
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.frames import is_ipv6
 from quakemesh.protocol.keys import read_signing_key
@@ -34,6 +35,8 @@ from quakemesh.protocol.roster_transfer import Block
 from quakemesh.side_jobs import run_with_restart
 
 _RECEIVE_BUFFER_BYTES = 2 * 1024 * 1024
+_BUFFER_BYTES_MAX = 16 * 1024
+_URGENT_BUFFER_BYTES_MAX = 128 * 1024
 # libuv reads this many datagrams before it runs timers.
 _BATCH_SIZE = 32
 _READ_BYTES_MAX = 2048
@@ -188,8 +191,18 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         if is_ipv6(datagram.address):
             if self._ipv6_socket is not None:
                 self._ipv6_socket.send_datagram(datagram.payload, datagram.address)
-        elif not self._transport.is_closing():
+        elif not self._transport.is_closing() and self._admit_datagram(datagram):
             self._transport.sendto(datagram.payload, datagram.address)
+
+    def _admit_datagram(self, datagram: Datagram) -> bool:
+        """The transport buffers what a stalled link refuses, so votes would wait behind stale probes."""
+        if not (byte_count := cast(asyncio.WriteTransport, self._transport).get_write_buffer_size()):
+            return True
+        is_urgent = get_priority(datagram.payload) in (Priority.WARNING, Priority.PROPOSAL)
+        if byte_count < (_URGENT_BUFFER_BYTES_MAX if is_urgent else _BUFFER_BYTES_MAX):
+            return True
+        self.node.counters["dropped.congested"] += 1
+        return False
 
     def _schedule_timer(self) -> None:
         deadline = min(self.node.get_next_deadline(), self._get_monotonic_time() + STEP_CHECK_INTERVAL_S)

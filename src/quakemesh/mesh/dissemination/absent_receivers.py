@@ -71,7 +71,7 @@ class AbsentReceivers(NodePart):
         while self._waiting_members and uplink.is_idle:
             self._send_digests([self._waiting_members.popleft()])
         if self._waiting_members:
-            self._sweep_timer.start(uplink.total_queue_s)
+            self._sweep_timer.start(uplink.queue_s)
 
     def _send_digests(self, peers: list[int]) -> None:
         digest = self._member.build_heartbeat(self._events.digest, Role.MEMBER)

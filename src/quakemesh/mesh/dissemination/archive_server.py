@@ -55,7 +55,7 @@ class ArchiveServer:
             for entry in self._events.list_entries(event_id):
                 announcement = Announcement(Role.MEMBER, entry.certificate, is_archived=True)
                 self._channel.send(sender, announcement)
-            if self._channel.uplink.total_queue_s > _QUEUE_S_MAX:
+            if self._channel.uplink.queue_s > _QUEUE_S_MAX:
                 break
         if query.event_ids:
             page = ArchivePage(self._archive_id, self._events.archive.last_sequence, 0, ())

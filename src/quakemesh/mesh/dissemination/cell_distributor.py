@@ -135,7 +135,7 @@ class CellDistributor(NodePart):
         is_network_small, is_congested = self._member.is_network_small, self._detector.health.is_congested
         uplink = self._channel.uplink
         if can_wait and (is_congested or not uplink.is_idle) and self._list_live_entries():
-            self._refinement_timer.start(_HOLD_S_MIN if is_congested else uplink.total_queue_s)
+            self._refinement_timer.start(_HOLD_S_MIN if is_congested else uplink.queue_s)
             return
         self._held_digests.clear()
         for event in self._distributed_events.values():

@@ -57,7 +57,7 @@ class DistrictDistributor(NodePart):
             if cell in cells:
                 self._announce_to_cell(entry, cell, position)
         if self._waiting_entries:
-            self._refinement_timer.start(uplink.total_queue_s)
+            self._refinement_timer.start(uplink.queue_s)
 
     def _announce_to_cell(self, entry: TableEntry, cell: int, position: int) -> None:
         route, announcement = self._routes.get_cell_route(cell), build_announcement(Role.AGGREGATOR, entry)

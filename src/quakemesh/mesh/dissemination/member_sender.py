@@ -43,4 +43,4 @@ class MemberSender(NodePart):
                 entry, needs_ack = self._waiting_copies.pop(key)
                 announce_entry(self._channel, [member], Role.MEMBER, entry, needs_ack)
         if self._waiting_copies:
-            self._idle_timer.start(uplink.total_queue_s)
+            self._idle_timer.start(uplink.queue_s)

@@ -30,7 +30,7 @@ class PacedSender:
 
     def _send_datagrams(self) -> None:
         while queue := self._urgent or self._ordinary:
-            if (queue_s := self._uplink.total_queue_s) > IDLE_QUEUE_S_MAX:
+            if (queue_s := self._uplink.queue_s) > IDLE_QUEUE_S_MAX:
                 self._timer.start(queue_s - IDLE_QUEUE_S_MAX / 2)
                 return
             queue.pop(next(iter(queue)))()

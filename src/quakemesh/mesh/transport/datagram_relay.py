@@ -112,7 +112,7 @@ class DatagramRelay:
         uplink, now = self._table.uplink, self._table.clock.monotonic
         if request.is_redundant:
             return uplink.is_idle
-        if uplink.total_queue_s <= _EXPENDABLE_QUEUE_S_MAX or not _is_expendable(request.payload, header):
+        if uplink.queue_s <= _EXPENDABLE_QUEUE_S_MAX or not _is_expendable(request.payload, header):
             return True
         is_due = now - self._admission_times.get(header.sender, -math.inf) >= _EXPENDABLE_QUEUE_S_MAX
         if not (is_due and self._expendable_bucket.take_token(now)):

@@ -1,52 +1,13 @@
-"""The datagrams that a busy member has read from its socket, and has not handled yet.
-
-A quake's reports can queue for seconds. A certificate or a vote overtakes everything. Next come probes and
-acknowledgements, whose delay would start a failover that adds to the load, and then the proposals.
-"""
+"""The datagrams that a busy member has read from its socket, and has not handled yet."""
 
 from collections import deque
-from enum import IntEnum
 
-from quakemesh.protocol import messages, wire
+from quakemesh.mesh.transport.priority import Priority, get_priority
 from quakemesh.protocol.roster import Address
 
 DATAGRAM_COUNT_MAX = 2000
 
 _STREAK_LENGTH_MAX = 4
-
-
-class _Priority(IntEnum):
-    WARNING = 0
-    LIVENESS = 1
-    PROPOSAL = 2
-    REPORT = 3
-
-
-_MESSAGE_TYPES = {
-    _Priority.WARNING: (
-        messages.Announcement,
-        messages.TrustNotice,
-        messages.Prepare,
-        messages.Promise,
-        messages.Accept,
-        messages.Accepted,
-        messages.Reject,
-    ),
-    _Priority.PROPOSAL: (messages.Proposal, messages.ShakingReport),
-    _Priority.REPORT: (
-        messages.PickReport,
-        messages.Summary,
-        messages.Poll,
-        messages.Heartbeat,
-        messages.Inventory,
-        messages.TrustQuery,
-    ),
-}
-_TAG_PRIORITIES: dict[object, _Priority] = {
-    message_type.__struct_config__.tag: priority
-    for priority, message_types in _MESSAGE_TYPES.items()
-    for message_type in message_types
-}
 
 
 class Inbox:
@@ -56,8 +17,8 @@ class Inbox:
     """
 
     def __init__(self) -> None:
-        self._queues: list[deque[tuple[bytes, Address]]] = [deque() for _ in _Priority]
-        self._streak_lengths = [0] * len(_Priority)
+        self._queues: list[deque[tuple[bytes, Address]]] = [deque() for _ in Priority]
+        self._streak_lengths = [0] * len(Priority)
         self._count = 0
 
     def __len__(self) -> int:
@@ -65,7 +26,7 @@ class Inbox:
 
     def add_datagram(self, payload: bytes, source: Address) -> bool:
         """Return False if its queue is full."""
-        queue = self._queues[_TAG_PRIORITIES.get(wire.peek_carried_tag(payload), _Priority.LIVENESS)]
+        queue = self._queues[get_priority(payload)]
         if has_room := len(queue) < DATAGRAM_COUNT_MAX:
             queue.append((payload, source))
             self._count += 1

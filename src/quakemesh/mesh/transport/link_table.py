@@ -215,7 +215,7 @@ class LinkTable:
     def send_payload(self, peer: int, address: Address | None, payload: bytes, message_type: str) -> None:
         if address is not None:
             self.outbox.append(Datagram(peer, address, payload, message_type))
-            self.uplink.add_datagram(payload, message_type)
+            self.uplink.add_datagram(payload)
             self.counters["sent." + message_type] += 1
 
     def _is_relay_working(self, relay: int) -> bool:
