@@ -232,7 +232,7 @@ def test_busy_uplink_repeats_a_long_message_only_after_a_probe_is_answered(burst
     node.channel.send_reliably(PEER, "key", Summary(0, b"", ()))
     node.round_trips_s[PEER] = 0.03
     for _ in range(burst_count):
-        node.uplink.add_datagram(bytes(1000), "Announcement")
+        node.uplink.add_datagram(bytes(1000))
     node.run_for(2)
     assert node.sent_types == expected_types
     assert node.detector.get_status(PEER) is PeerStatus.ALIVE

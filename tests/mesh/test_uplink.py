@@ -5,12 +5,14 @@ from msgspec.structs import replace
 
 from quakemesh.mesh.clock import Clock, Instant
 from quakemesh.mesh.transport.uplink import Uplink
-from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.protocol import wire
+from quakemesh.protocol.messages import Announcement, Ping, Role
 from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, build_zone
 from quakemesh.simulation.scenario import LinkSpec
+from quakemesh.simulation.virtual.network import build_address
 from support.mesh.harness import ScriptedCluster
 from support.mesh.impostor import Impostor, Signers
-from support.protocol.signing import sign_certificate
+from support.protocol.signing import derive_link_key, sign_certificate
 
 
 def send_burst(uplink):
@@ -58,3 +60,14 @@ def test_associator_fills_its_uplink_only_with_a_version_that_alarms(intensity, 
     assert (counts[2] < cell_count / 2) == is_paced
     assert cell_count > counts[0] >= 2 * cell_count // 3, "expected only the third copies to wait"
     assert min(counts[1], counts[3]) >= cell_count
+
+
+def test_acknowledgements_delay_the_timeout_of_a_request():
+    cluster = ScriptedCluster(quakes=(), links=LinkSpec(loss=0, dropouts_per_hour=0))
+    member, impostor = cluster.committee[0], Impostor(cluster, cluster.ordinary_nodes[0])
+    cluster.run_until(3)
+    link_key = derive_link_key(*map(cluster.plan.derive_key, (impostor.member, member)))
+    for counter in range(300):
+        payload = wire.encode_datagram(link_key, wire.Header(impostor.member, counter, True), Ping())
+        cluster.hosts[member].receive_datagram(payload, build_address(impostor.member))
+    assert cluster.get_node(member)._channel.get_departure_time() > cluster.network.now + 0.15

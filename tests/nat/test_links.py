@@ -128,7 +128,7 @@ def test_copies_of_probes_for_a_silent_peer_back_off(members):
 
 
 def fill_uplink(members, member):
-    members.links[member].table.uplink.add_datagram(bytes(60_000), "Announcement")
+    members.links[member].table.uplink.add_datagram(bytes(60_000))
 
 
 def test_busy_sender_takes_one_path_at_a_time_and_tries_them_all(members):
@@ -165,6 +165,18 @@ def test_full_relay_limits_the_probes_and_refinements_of_each_sender(
     assert Counter(sender for sender, *_ in members.deliver_all()) == dict.fromkeys(
         (SENDER, OTHER), expected_count
     )
+
+
+def test_full_relay_has_one_limit_for_the_probes_of_all_senders():
+    roster = sign_roster([build_member(index) for index in range(150)])
+    members, senders = Members(roster), range(2, len(roster))
+    fill_uplink(members, 0)
+    forwarded = [
+        members.receive_frame(sender, 0, frames.RelayRequest(1, encode_datagram(sender, 1, Ping()), True))
+        for sender in senders
+    ]
+    count = sum(item.message_type == "RelayedDatagram" for datagrams in forwarded for item in datagrams)
+    assert 0 < count < len(senders) / 2
 
 
 def test_receiver_of_a_relayed_message_tries_the_known_address_before_it_sends_an_offer(members):

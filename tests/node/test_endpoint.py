@@ -6,8 +6,10 @@ import uvloop
 
 from quakemesh.member import endpoint
 from quakemesh.member.environment import Environment
+from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.protocol import wire
-from quakemesh.protocol.messages import Ping, Summary
+from quakemesh.protocol.messages import Announcement, Ping, Role, Summary
+from support.protocol.signing import build_alert, sign_certificate
 from support.waiting import wait_until
 from tests.node.loopback import write_network
 
@@ -54,3 +56,26 @@ def test_message_at_the_end_of_the_socket_overtakes_the_waiting_summaries(tmp_pa
     )
     uvloop.run(receive_burst())
     assert payloads == [ping, *summaries]
+
+
+def test_stalled_link_buffers_few_probes_and_still_takes_a_certificate(tmp_path):
+    ping, announcement = (
+        wire.encode_datagram(bytes(32), wire.Header(1, 0, needs_ack=False), message)
+        for message in (Ping(), Announcement(Role.MEMBER, sign_certificate(build_alert())))
+    )
+    buffered, transport = [], Mock()
+    transport.is_closing.return_value = False
+    transport.sendto = lambda payload, _address: buffered.append(payload)
+    transport.get_write_buffer_size = lambda: sum(map(len, buffered))
+
+    async def send_burst():
+        async with endpoint.open_endpoint(write_network(tmp_path)[0].mesh, Environment(), Mock()) as member:
+            real_transport, member._transport = member._transport, transport
+            datagrams = [
+                Datagram(1, ("127.0.0.1", 9), payload, "") for payload in (*[ping] * 2000, announcement)
+            ]
+            member.execute_effects(Effects(datagrams))
+            member._transport = real_transport
+
+    uvloop.run(send_burst())
+    assert len(buffered) < 1000 and buffered[-1] == announcement

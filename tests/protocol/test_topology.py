@@ -80,7 +80,9 @@ def test_roles_go_to_reachable_nodes_at_different_sites(stations):
     is_reachable = np.random.default_rng(1).random(8000) < 0.1
     topology = Topology(stations, np.arange(8000), is_reachable=is_reachable)
     for cell, members in enumerate(topology.cell_members):
-        holders = list(topology.rank_aggregators(cell)[:REPLICA_COUNT])
+        holders = topology.rank_aggregators(cell)[:REPLICA_COUNT]
+        reserved = topology.list_reserved_nodes(topology.get_district(members[0]))
+        holders, members = np.setdiff1d(holders, reserved), np.setdiff1d(members, reserved)
         sites = stations.site_index[members]
         assert is_reachable[holders].sum() == min(REPLICA_COUNT, len(set(sites[is_reachable[members]])))
         assert len(set(stations.site_index[holders])) == min(REPLICA_COUNT, len(set(sites)))

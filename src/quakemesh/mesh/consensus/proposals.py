@@ -289,7 +289,7 @@ class ProposalTable:
         if self._majority_monitor.is_majority_missing():
             return
         is_cut_off = True
-        for pick in alert.quorum:
+        for pick in () if is_trusted else alert.quorum:
             cell = topology.get_cell(pick.node_index)
             members = () if cell is None else topology.rank_aggregators(cell)[:_CELL_PROBE_COUNT]
             for member in members:
