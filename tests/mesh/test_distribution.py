@@ -113,7 +113,7 @@ def test_id_that_only_a_disk_holds_is_linked_after_the_restart(is_restored):
 
 
 def test_certificate_older_than_a_full_table_does_not_displace_a_recent_one():
-    cluster = ScriptedCluster()
+    cluster = ScriptedCluster(links=LOSSLESS_LINKS)
     cluster.run_until(3)
     keys, gateway = StolenKeys(cluster), cluster.gateways[0]
 

@@ -133,6 +133,17 @@ def test_many_silent_peers_are_suspected_only_if_another_peer_answers(is_link_up
     assert node.detector.connectivity.is_isolated != is_link_up
 
 
+@pytest.mark.parametrize(("round_trip_s", "is_link_up"), [(0.2, True), (0.5, False)])
+def test_late_answer_to_the_link_check_confirms_the_timeouts(round_trip_s, is_link_up):
+    node, silent_peers = Node({}), set(range(10, 20))
+    node.probe_peers(silent_peers, wait_s=0.07)
+    node.round_trips_s[PEER] = round_trip_s
+    node.probe_peers([PEER], wait_s=0.19)
+    assert node.detector.connectivity.is_isolated
+    node.run_for(round_trip_s - 0.18)
+    assert node.detector.suspects == (silent_peers if is_link_up else set())
+
+
 def test_isolated_node_notices_the_end_of_its_dropout_and_discards_its_results():
     node = Node({})
     node.probe_peers(range(10, 30), wait_s=20)

@@ -29,8 +29,9 @@ class Connectivity:
         self._clock = clock
         self._health = health
         self._miss_count = 0
-        self._uncertain_time = self._first_received_time = math.inf
+        self._uncertain_time = self._isolated_time = self._first_received_time = math.inf
         self._received_time = -math.inf
+        self._isolation_timeout_s = 0.0
         self._probe_results: OrderedDict[int, tuple[float, bool]] = OrderedDict()
         self._silent_count = 0
         self._partition_time = -math.inf
@@ -64,6 +65,14 @@ class Connectivity:
         """Return the time since the link was last `CONNECTED`, or -inf if it is."""
         return self._clock.monotonic - self._uncertain_time
 
+    def refutes_isolation(self, sent_time: float) -> bool:
+        """Return whether an answer to a datagram of `sent_time` shows that the link was only slow.
+
+        One miss makes a node isolated, so on a relayed path that can precede an answer within the timeout.
+        """
+        is_in_time = self._clock.monotonic - sent_time <= self._isolation_timeout_s
+        return self.is_isolated and sent_time < self._isolated_time and is_in_time
+
     def record_ack(self) -> None:
         self.link_mode, self.ack_time = LinkMode.CONNECTED, self._clock.monotonic
         self._miss_count, self._uncertain_time, self._first_received_time = 0, math.inf, math.inf
@@ -77,7 +86,9 @@ class Connectivity:
     def record_miss(self, sent_time: float) -> None:
         self._miss_count += 1
         if sent_time >= self._uncertain_time:
-            self.link_mode = LinkMode.ISOLATED
+            if not self.is_isolated:
+                self.link_mode, self._isolated_time = LinkMode.ISOLATED, self._clock.monotonic
+                self._isolation_timeout_s = self._health.timeout_s
         elif self._miss_count == _UNCERTAIN_MISS_COUNT:
             self.link_mode, self._uncertain_time = LinkMode.UNCERTAIN, self._clock.monotonic
 

@@ -206,7 +206,11 @@ class FailureDetector:
             state.round_trip_s = max(round_trip_s, decayed_s)
 
     def record_ack(self, peer: int, sent_time: float, is_probe: bool, is_direct: bool) -> None:
-        if self.connectivity.is_isolated:
+        if self.connectivity.refutes_isolation(sent_time):
+            for other in self._list_isolated_timeouts():
+                self._suspect_peer(other)
+            self.on_suspects_changed()
+        elif self.connectivity.is_isolated:
             self._discard_isolated_results()
             self._get_state(self._node_index).recovery_time = self._clock.monotonic
         state = self._get_state(peer)
@@ -247,14 +251,20 @@ class FailureDetector:
         state.miss_count, state.timeout_time, state.waiting_since = 0, self._clock.monotonic, math.inf
         self.on_suspects_changed()
         if not self.connectivity.is_isolated:
-            state.suspected_since = min(state.suspected_since, state.timeout_time)
-            self._set_status(peer, state, PeerStatus.SUSPECT)
+            self._suspect_peer(peer)
+
+    def _suspect_peer(self, peer: int) -> None:
+        state = self._peers[peer]
+        state.suspected_since = min(state.suspected_since, state.timeout_time)
+        self._set_status(peer, state, PeerStatus.SUSPECT)
+
+    def _list_isolated_timeouts(self) -> list[int]:
+        return [peer for peer in self.late_peers if self.get_timeout_time(peer) > self.connectivity.ack_time]
 
     def _discard_isolated_results(self) -> None:
         """The link may have been down for every transmission to a peer that timed out meanwhile."""
-        for peer in list(self.late_peers):
-            if self.get_timeout_time(peer) > self.connectivity.ack_time:
-                self._reset_status(peer)
+        for peer in self._list_isolated_timeouts():
+            self._reset_status(peer)
         self.on_suspects_changed()
 
     def _reset_status(self, peer: int, is_direct: bool = True) -> None:
