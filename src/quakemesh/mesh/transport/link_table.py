@@ -22,8 +22,8 @@ from quakemesh.protocol.roster import Address, Roster
 PEER_COUNT_MAX = 8192
 PATH_LIFETIME_S = 28.0
 """Some routers drop a UDP mapping that has been idle for 30 s."""
+RESPONSE_TIMEOUT_S = 1.0
 
-_RESPONSE_TIMEOUT_S = 1.0
 _WORKING_RELAY_COUNT_MIN = 2
 _MESSAGE_RATE_PER_S = 200.0
 _MESSAGE_BURST = 600.0
@@ -122,7 +122,7 @@ class LinkTable:
         self.outbox: list[Datagram] = []
         self.uplink = Uplink(clock, node_index in roster.gateway_indexes)
         self._private_key = key.to_curve25519_private_key()
-        self._rng = rng
+        self.rng = rng
         self._failing_sources: LRUCache[Address, TokenBucket] = LRUCache(_SOURCE_COUNT_MAX)
 
     def replace_roster(self, roster: Roster) -> None:
@@ -162,7 +162,7 @@ class LinkTable:
 
     def is_unanswered(self, peer: int) -> bool:
         link = self.links.get(peer)
-        return link is not None and self.clock.monotonic - link.unanswered_since >= _RESPONSE_TIMEOUT_S
+        return link is not None and self.clock.monotonic - link.unanswered_since >= RESPONSE_TIMEOUT_S
 
     def open_link(self, peer: int) -> Link | None:
         """Return the link to `peer`, created if necessary, or None if `peer` has no valid key."""
@@ -228,7 +228,7 @@ class LinkTable:
             raise VerificationError(f"member {peer} has no link to itself")
         key = wire.derive_link_key(self._private_key, self.roster.get_public_key(peer))
         self.counters["computed.link_key"] += 1
-        counter = self._rng.getrandbits(_SESSION_SHIFT - 1) << _SESSION_SHIFT
+        counter = self.rng.getrandbits(_SESSION_SHIFT - 1) << _SESSION_SHIFT
         return Link(peer, key, self.families.get_seed_address(peer), counter, create_rate_limit())
 
     def _store_link(self, link: Link) -> Link:

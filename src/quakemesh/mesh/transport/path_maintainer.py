@@ -6,8 +6,9 @@ from itertools import islice
 from typing import NamedTuple
 
 from quakemesh.mesh.transport.hole_puncher import HolePuncher
-from quakemesh.mesh.transport.link_table import PATH_LIFETIME_S, Link, LinkTable
+from quakemesh.mesh.transport.link_table import PATH_LIFETIME_S, RESPONSE_TIMEOUT_S, Link, LinkTable
 from quakemesh.mesh.transport.path_validator import PathValidator
+from quakemesh.mesh.transport.token_bucket import TokenBucket
 from quakemesh.protocol.frames import Keepalive
 from quakemesh.protocol.roster import Address
 from quakemesh.protocol.topology import REPLICA_COUNT
@@ -23,6 +24,7 @@ _STANDBY_COUNT = 4
 _LOOKUP_COUNT_MAX = 6
 # After a power cut, all nodes look up their cells at once, so those of a large network go more slowly.
 _NETWORK_LOOKUP_COUNT = 1024
+_GATEWAY_LOOKUP_RATE_PER_S = 2000.0
 _ADDRESS_AGE_S_MAX = 7200.0
 _REMEMBERED_AGE_S_MAX = 86_400.0
 _ROSTER_SPREAD_S = 600.0
@@ -48,6 +50,8 @@ class PathMaintainer:
         self._next_lookup_times: dict[int, float] = {}
         self._start_time = math.inf
         self._round_count = 0
+        rate_per_s = _GATEWAY_LOOKUP_RATE_PER_S / len(table.roster)
+        self._gateway_budget = TokenBucket(rate_per_s, max(1.0, rate_per_s * MAINTENANCE_INTERVAL_S))
 
     def set_local_address(self, address: Address | None) -> None:
         self._validator.local_address = address
@@ -101,6 +105,7 @@ class PathMaintainer:
             self._send_keepalive(link, failure_time)
         if not assignment.is_needed:
             return math.inf
+        self._reopen_mapping()
         # A node that hears nobody has probably lost its own link.
         cutoff_time = table.clock.monotonic - PATH_LIFETIME_S
         if not has_no_relay or any(link.direct_time > cutoff_time for link in targets):
@@ -110,7 +115,18 @@ class PathMaintainer:
         # The first round learns this node's own address.
         if self._round_count > 1 and not has_no_relay:
             self._look_up_cell_members()
-        return MAINTENANCE_INTERVAL_S
+        if self._round_count > 1:
+            return MAINTENANCE_INTERVAL_S
+        # Homes that regain power together must not share their rounds.
+        return RESPONSE_TIMEOUT_S + table.rng.uniform(0, MAINTENANCE_INTERVAL_S)
+
+    def _reopen_mapping(self) -> None:
+        """A router can lose its mappings unnoticed, so one relay hears from this node in every round."""
+        table = self._table
+        relays = table.select_working_relays(table.node_index)
+        if relays and not table.roster.is_reachable[table.node_index]:
+            link = table.links[relays[self._round_count % len(relays)]]
+            table.send_frame(link, Keepalive(), link.address)
 
     def _open_relay_links(self) -> list[Link]:
         """A relay of an earlier roster version is kept until the senders have the new version."""
@@ -184,15 +200,19 @@ class PathMaintainer:
         lookup_count = 0
         for link in list(islice(reversed(self._table.links.values()), REMEMBERED_PEER_COUNT_MAX)):
             is_due = link.needs_lookup and self._is_unanswered(link) and lookup_count < _LOOKUP_COUNT_MAX
-            if is_due and self._puncher.start_exchange(link, self._select_lookup_relays(link.peer)):
-                link.needs_lookup = False
-                lookup_count += 1
+            if not is_due or self._table.clock.monotonic < link.next_offer_time:
+                continue
+            self._puncher.start_exchange(link, self._select_lookup_relays(link.peer))
+            link.needs_lookup = False
+            lookup_count += 1
 
     def _select_lookup_relays(self, peer: int) -> tuple[int, ...]:
-        """The gateways are asked only if no relay is known to work, since they serve the whole network."""
+        """The gateways are asked only if no relay is known to work, and within one budget for the network."""
         table = self._table
         if set(relays := table.select_working_relays(peer)) - {peer}:
             return relays
+        if not self._gateway_budget.take_token(table.clock.monotonic):
+            return table.select_relays(peer)
         return table.select_relays(peer) + table.relay_assignment.select_fallback_relays(peer)
 
     def _look_up_cell_members(self) -> None:
