@@ -62,14 +62,17 @@ def test_both_sides_of_a_fresh_partition_alert_in_time_on_weak_boards(slowdown):
     assert check_timeliness(GroundTruth(cluster.history)).violations == []
 
 
-@pytest.mark.parametrize("slowdown", [1, pytest.param(6, marks=IS_LATE)])
-def test_last_node_is_warned_soon_after_the_first_without_the_committee_on_one_shared_core(slowdown):
-    cluster = ScriptedCluster(30, node_count=30, hardware=Hardware(32, slowdown))
-    cluster.add_fault(KillFault(at_s=FIRST_P_S), cluster.committee)
-    cluster.start_sensors()
-    cluster.run_until_warned(cluster.gateways[0])
-    cluster.run_for(1)
-    assert cluster.get_warning_counts(set(cluster.nodes) - set(cluster.committee)) == {1}
+@pytest.mark.parametrize(("slowdown", "seed_count"), [(1, 1), pytest.param(6, 24, marks=IS_LATE)])
+def test_last_node_is_warned_soon_after_the_first_without_the_committee_on_one_shared_core(
+    slowdown, seed_count
+):
+    for seed in range(1, seed_count + 1):
+        cluster = ScriptedCluster(30, node_count=30, seed=seed, hardware=Hardware(32, slowdown))
+        cluster.add_fault(KillFault(at_s=FIRST_P_S), cluster.committee)
+        cluster.start_sensors()
+        cluster.run_until_warned(cluster.gateways[0])
+        cluster.run_for(1)
+        assert cluster.get_warning_counts(set(cluster.nodes) - set(cluster.committee)) == {1}
 
 
 @pytest.mark.parametrize(("killed_count", "warning_count"), [(3, 1), (2, 0)])
