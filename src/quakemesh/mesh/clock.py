@@ -14,6 +14,9 @@ STEP_CHECK_INTERVAL_S = 1.0
 
 _FUTURE_TOLERANCE_S = 1.0
 _STEP_S_MIN = 0.5
+_PEER_COUNT_MIN = 2
+# Among many scattered clocks, two can agree by chance.
+_GROUP_PEER_COUNT_MIN = 3
 _SAMPLE_COUNT_MIN = 5
 _SAMPLE_COUNT_MAX = 64
 _SAMPLE_AGE_S_MAX = 150.0
@@ -128,11 +131,31 @@ class Clock:
             supporters = [item for item in intervals if signers.agrees_with(item.middle_s)]
             if len(supporters) >= max(_SAMPLE_COUNT_MIN, _SIGNERS_SHARE_MIN * len(intervals)):
                 intervals = supporters
+        offset_s = self._find_majority(intervals, _PEER_COUNT_MIN)
+        if offset_s is None:
+            offset_s = self._find_majority(self._select_corroborated(intervals), _GROUP_PEER_COUNT_MIN)
+        if offset_s is not None:
+            self._peers_offset_s = offset_s
+        if self.step_time == self.monotonic or self.has_dissenting_peer():
+            self.on_disagreement()
+
+    def _find_majority(self, intervals: list[OffsetInterval], peer_count_min: int) -> float | None:
+        """Return the offset of most of `intervals` and the host, if enough peers are among them."""
         offset_s = estimate_offset_s(intervals, self._host_offset_s, host_vote_count=1)
         peer_count = sum(item.agrees_with(offset_s) for item in intervals)
         vote_count = peer_count + (abs(offset_s - self._host_offset_s) <= CLOCK_TOLERANCE_S)
         # After a step of half of the clocks, only the earlier time is common to all.
-        if peer_count >= 2 and 2 * vote_count > len(intervals) + 1:
-            self._peers_offset_s = offset_s
-        if self.step_time == self.monotonic or self.has_dissenting_peer():
-            self.on_disagreement()
+        return offset_s if peer_count >= peer_count_min and 2 * vote_count > len(intervals) + 1 else None
+
+    def _select_corroborated(self, intervals: list[OffsetInterval]) -> list[OffsetInterval]:
+        """A clock that agrees with no other is evidence for no time, however many such clocks there are."""
+        ordered = sorted(intervals, key=lambda item: item.middle_s)
+        return [
+            item
+            for index, item in enumerate(ordered)
+            if item.agrees_with(self._host_offset_s)
+            or any(
+                item.agrees_with(other.middle_s) or other.agrees_with(item.middle_s)
+                for other in (*ordered[max(0, index - 1) : index], *ordered[index + 1 : index + 2])
+            )
+        ]
