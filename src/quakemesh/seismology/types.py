@@ -148,7 +148,7 @@ class ShakingPeak(msgspec.Struct, frozen=True, array_like=True):
     arrival_time: Annotated[float, msgspec.Meta(ge=0, le=2**37)]
     is_strong: bool = False
     strong_delay_s: Annotated[float, msgspec.Meta(ge=-(2**37), le=2**37)] = 0.0
-    finished_event_id: Annotated[str, msgspec.Meta(max_length=32)] = ""
+    finished_event_id: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-z]{0,16}\Z")] = ""
 
     @property
     def strong_time(self) -> float:
