@@ -1,15 +1,16 @@
 """Which event observed shaking belongs to. Associators and the committee apply the same rules."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from quakemesh.protocol.alerts import Alert
 from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity
 from quakemesh.seismology.alarm_score import ALARM_INTENSITY, PATCH_AMPLITUDE_M_S2
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S, compute_intensity
+from quakemesh.seismology.tracking.events import is_same_p_wave
 from quakemesh.seismology.tracking.solutions import get_onset
-from quakemesh.seismology.types import ShakingPeak, Solution
+from quakemesh.seismology.types import Detection, ShakingPeak, Solution
 
 DETECTOR_TIMEOUT_S = 1.5
 """Shaking that no event explains waits this long after its picks for the detector to publish one."""
@@ -66,25 +67,15 @@ def needs_renewal(alert: Alert, peak: ShakingPeak) -> bool:
     return peak.is_strong and peak.last_time > alert.expiry_time
 
 
-def is_peak_cancelled(peak: ShakingPeak, alerts: Iterable[Alert], now: float) -> bool:
-    """Return whether `peak` is the shaking of a cancelled event, and no open one explains it.
-
-    Two of three signs must agree: the event's waves explain it, the event alarmed for about that intensity,
-    and the event was still in force during it.
-    """
-    alerts = [alert for alert in alerts if not alert.drill]
-    for alert in alerts:
-        if alert.status == "cancelled" and abs(now - alert.issued_time) < _OPEN_DURATION_S:
-            intensity = float(compute_intensity(max(peak.peak_amplitude, PATCH_AMPLITUDE_M_S2)))
-            signs = (
-                _explains_peak(alert.solution, peak),
-                _compute_forecast(alert, peak)
-                >= max(ALARM_INTENSITY, intensity - _CANCELLED_INTENSITY_RISE_MAX),
-                peak.last_time <= min(alert.issued_time, alert.expiry_time),
-            )
-            if sum(signs) >= 2:
-                return not any(_explains_peak(item.solution, peak) for item in list_open_alerts(alerts, now))
-    return False
+def is_peak_cancelled(
+    peak: ShakingPeak, alerts: Sequence[Alert], detections: Sequence[Detection], now: float
+) -> bool:
+    """Return whether `peak` is the shaking of a cancelled event, and no open one explains it."""
+    return any(
+        _is_own_shaking(alert, peak, detections)
+        for alert in alerts
+        if alert.status == "cancelled" and not alert.drill and abs(now - alert.issued_time) < _OPEN_DURATION_S
+    ) and not any(_explains_peak(alert.solution, peak) for alert in list_open_alerts(alerts, now))
 
 
 def can_alarm(alert: Alert, now: float) -> bool:
@@ -97,11 +88,33 @@ def get_earliest_pick_time(solution: Solution) -> float:
     return solution.origin_time - _EARLY_MARGIN_S
 
 
+def _is_own_shaking(cancelled: Alert, peak: ShakingPeak, detections: Sequence[Detection]) -> bool:
+    """That is what the waves of `cancelled` explain, and what it has alarmed for and has since continued."""
+    # An event may be cancelled in its first version, whose solution the detector goes on refining.
+    tracked = (item.solution for item in detections if is_same_p_wave(cancelled.solution, item.solution))
+    solution = next(tracked, cancelled.solution)
+    is_earlier = peak.last_time <= min(cancelled.issued_time, cancelled.expiry_time)
+    if _explains_time(solution, peak, peak.arrival_time) and (
+        is_earlier or not cancelled.solution.is_refuted
+    ):
+        return True
+    intensity = float(compute_intensity(max(peak.peak_amplitude, PATCH_AMPLITUDE_M_S2)))
+    intensity_min = max(ALARM_INTENSITY, intensity - _CANCELLED_INTENSITY_RISE_MAX)
+    return _compute_forecast(cancelled, peak) >= intensity_min and (
+        is_earlier or _explains_peak(solution, peak)
+    )
+
+
 def _compute_forecast(alert: Alert, peak: ShakingPeak) -> float:
     return float(compute_area_intensity(alert.get_alarm_area(), peak.latitude, peak.longitude))
 
 
 def _explains_peak(solution: Solution, peak: ShakingPeak) -> bool:
+    return any(_explains_time(solution, peak, time) for time in {peak.arrival_time, peak.first_time})
+
+
+def _explains_time(solution: Solution, peak: ShakingPeak, time: float) -> bool:
+    """Return whether `time` is between the P and S waves of `solution` at `peak`."""
     distance_km = compute_distance_km(solution.latitude, solution.longitude, peak.latitude, peak.longitude)
     path_km = math.hypot(distance_km, solution.depth_km) + peak.radius_km
     onset = get_onset(solution)
@@ -109,5 +122,4 @@ def _explains_peak(solution: Solution, peak: ShakingPeak) -> bool:
     onset_km = compute_distance_km(onset.latitude, onset.longitude, peak.latitude, peak.longitude)
     start_time = onset.time - float(onset_km) / P_VELOCITY_KM_S - _EARLY_MARGIN_S
     end_time = max(onset.time, solution.origin_time + path_km / S_VELOCITY_KM_S) + _LATE_MARGIN_S
-    start_time = max(start_time, get_earliest_pick_time(solution))
-    return start_time <= peak.arrival_time <= end_time or start_time <= peak.first_time <= end_time
+    return max(start_time, get_earliest_pick_time(solution)) <= time <= end_time

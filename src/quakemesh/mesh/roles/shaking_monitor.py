@@ -86,7 +86,7 @@ class ShakingMonitor:
         patches = self._mark_peaks(self._find_patches(field, peaks, open_alerts, now))
         if peaks := peaks + patches:
             self._reviewed_time = now
-        if not (peaks := [peak for peak in peaks if not is_peak_cancelled(peak, alerts, now)]):
+        if not (peaks := [peak for peak in peaks if not is_peak_cancelled(peak, alerts, detections, now)]):
             return ShakingReview()
         detection: Detection | None = None
         gains: dict[ShakingPeak, Gain] = {}
