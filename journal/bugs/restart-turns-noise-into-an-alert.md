@@ -17,3 +17,13 @@ False alerts in virtual time, with 12 to 20 nodes, on the 14 of 18 seeds whose n
 | All nodes restart, at 1.5 to 3 s | 12 | 3 |
 | Only the silent nodes restart, at 3 to 5 s | 14 | 12 |
 | Only the silent nodes die, at 3 to 5 s | 14 | 14 |
+
+## Open: only the silent nodes fail
+
+The last two rows remain, as the expected failure of the same test file. An outage is noticed some time after it began, so the detector assumes that it preceded the picks. The nodes that knew better, which had received those picks and polled the others,
+are mostly among the failed ones. Two designs were worked out and not built:
+
+- Aggregators report when each offline member last answered. That helps only while they survive, and a poll samples six members, mostly before the wave would have reached them.
+- An outage that is noticed over 3 s after the picks is taken to have followed them. That turns every alert that a slow failover delays into a miss. A quake causes outages, whereas noise does not.
+
+An outage just *before* the noise gives the same false alert for as long as it lasts, and no rule can avoid that.

@@ -57,3 +57,13 @@ def test_restart_of_all_nodes_does_not_turn_refused_noise_into_an_alert(seed):
     cluster.run_until(NOISE_S + 18)
     assert len(cluster.history.picks) == 5
     assert not cluster.get_event_ids()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing shows that an outage began only after the noise"
+)
+def test_failure_of_the_silent_nodes_does_not_turn_refused_noise_into_an_alert():
+    cluster, silent_nodes = build_noisy_cluster(0)
+    cluster.add_fault(KillFault(at_s=NOISE_S + 3, duration_s=20), silent_nodes)
+    cluster.run_until(NOISE_S + 20)
+    assert not cluster.get_event_ids()

@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from quakemesh.seismology.types import AmplitudeUpdate
 from quakemesh.simulation.scenario import QuakeSpec, load_scenario
 from quakemesh.simulation.synthetic_world import SyntheticWorld
-from support.seismology.signals import Signal, join_samples, pick_arrival_times
+from support.seismology.signals import Signal, join_samples, pick_arrival_times, run_picker
 
 
 def drop_packets(signal, start_time, packet_count):
@@ -79,3 +80,14 @@ def test_aftershock_weaker_than_the_coda_is_picked_just_after_a_lost_packet():
     signal = Signal(25).add_wave(5.0, 2.0, 15.0, 1.5, axis=0).add_wave(5.0, 0.8, 15.0, 1.3)
     blocks = drop_packets(signal.add_wave(20.0, 0.1, frequency_hz=8.0), 18.5, 1)
     assert pick_arrival_times(blocks) == pytest.approx([5, 20], abs=0.07)
+
+
+@pytest.mark.parametrize("delay_s", [-0.1, 0.0, 0.25, 1.0])
+@pytest.mark.parametrize(("lost_count", "step_s"), [(2, 0.0), (8, 0.0), (0, 20.0), (0, -2.0)])
+def test_strong_shaking_is_measured_after_a_gap_or_clock_step_at_its_onset(lost_count, step_s, delay_s):
+    blocks = Signal(25).add_wave(15 - delay_s, 1.0, decay_s=8.0).build_blocks(25)
+    later_blocks = [replace(item, start_time=item.start_time + step_s) for item in blocks[60 + lost_count :]]
+    outputs = run_picker(blocks[:60] + later_blocks)
+    assert isinstance(update := outputs[-1], AmplitudeUpdate)
+    assert update.duration_s >= 3 and update.peak_amplitude > 0.5
+    assert update.arrival_time < later_blocks[0].start_time + 0.6

@@ -26,6 +26,8 @@ _QUIET_STA_RATIO = 2.5
 # An earlier pick is still fresh enough as evidence. Repeated picks give the sites more chances to coincide.
 _FIRST_SLOW_PICK_DELAY_S, _SLOW_PICK_INTERVAL_S = 12.0, 2.5
 _SLOW_GROWTH_WINDOW_S = 12.0
+# By then, the restarted high-pass filter has lost its transient.
+_GAP_SETTLING_S = 0.4
 
 
 class LevelMeter:
@@ -88,11 +90,19 @@ class SlowGrowthTrigger:
         self._picked_sta = self._quiet_sta = math.inf
         self._due_s = _FIRST_SLOW_PICK_DELAY_S
         self._settled_s = 0.0
+        self._follows_gap = False
 
     def record_pick(self, elapsed_s: float) -> None:
         """Record a pick of the STA/LTA. The shaking of its first seconds belongs to it."""
         self._due_s = elapsed_s + _FIRST_SLOW_PICK_DELAY_S
         self._settled_s, self._picked_sta = elapsed_s + _GROWTH_S, 0.0
+
+    def record_gap(self, elapsed_s: float) -> None:
+        """A gap ends the updates of all picks and hides any onset, so further growth needs a pick at once."""
+        if elapsed_s < self._settled_s:
+            self._picked_sta = 0.0  # The last pick has not shown yet whether its shaking lasts.
+        self._due_s, self._settled_s = elapsed_s + _GAP_SETTLING_S, 0.0
+        self._follows_gap = True
 
     def add_sta_peak(self, elapsed_s: float, sta_peak: float) -> bool:
         """Return whether to pick, given the highest STA since the last call. `elapsed_s` is stream time."""
@@ -107,7 +117,10 @@ class SlowGrowthTrigger:
             self._picked_sta = window_peak
         if elapsed_s >= _SLOW_GROWTH_WINDOW_S and window_peak < self._quiet_sta:
             self._quiet_sta = window_peak
-        if elapsed_s < self._due_s or sta_peak < _SLOW_GROWTH_STA_MIN or sta_peak < window_peak:
+        if elapsed_s < self._due_s:
+            return False
+        is_growing, self._follows_gap = sta_peak >= window_peak or self._follows_gap, False
+        if sta_peak < _SLOW_GROWTH_STA_MIN or not is_growing:
             return False
         if sta_peak < max(_SLOW_GROWTH_STA_RATIO * self._picked_sta, _QUIET_STA_RATIO * self._quiet_sta):
             return False

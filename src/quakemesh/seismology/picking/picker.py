@@ -6,7 +6,7 @@
 2. `CONFIRMATION_S` later the crossing becomes a `Trigger`, unless spikes or steps explain it. If so, the
    test repeats until `GLITCH_TIMEOUT_S`, and then the glitch is removed from the filter and the averages.
 3. An `AmplitudeTracker` follows each trigger.
-4. Strong shaking that grows too slowly for step 1 gives further triggers, from the `SlowGrowthTrigger`.
+4. Strong shaking that grows too slowly for step 1, or in a gap, gives triggers from the `SlowGrowthTrigger`.
 
 All deadlines are sample counts, so the output does not depend on how the stream is divided into blocks.
 """
@@ -246,8 +246,7 @@ class _StreamPicker:
             return []
         has_grown = self._slow_growth.add_sta_peak(self._get_elapsed_s(), self._sta_lta.sta_peak)
         self._retrigger.close_interval()
-        is_ready = self._sta_lta.sample_count >= self._ready_count
-        return [self._emit_slow_trigger()] if has_grown and is_ready else []
+        return [self._emit_slow_trigger()] if has_grown else []
 
     def _handle_gap(self, gap_s: float) -> None:
         if gap_s > self._gap_s_max:
@@ -268,6 +267,7 @@ class _StreamPicker:
             self._remove_glitch(self._crossing)
         self._sta_lta.restart_filter()
         self._trackers = []
+        self._slow_growth.record_gap(self._get_elapsed_s())
         holdoff_length = self._sta_length
         if gap_s > HOLDOFF_S or self._retrigger.is_shaking:
             holdoff_length = self._count_samples(HOLDOFF_S)
