@@ -7,3 +7,4 @@
   The later playback has the same sound, and so stands in for the alarm that it replaced.
 - **Cost:** An interrupted drill is not resumed.
 - **Tests:** `tests/node/test_siren_playback.py`. `test_late_cancellation_of_a_drill_is_not_spoken_after_a_real_alarm` no longer asserts that the cancellation is pending for 300 s; it still asserts that nothing is spoken or switched.
+- **Reproduction:** Its stand-in for `aplay` reads the node's number from `--device`, and now takes only the digits, since the device is wrapped in `plug`.

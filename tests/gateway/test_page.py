@@ -1036,7 +1036,7 @@ async def test_notifications_can_be_turned_off_while_the_catalog_is_down(
         await page.get_by_role("button", name="Turn on notifications").click()
         await expect(page.get_by_text("Notifications are on.")).to_be_visible()
     await page.reload()
-    await expect(page.get_by_text("Notifications could not be set up")).to_be_visible()
+    await expect(page.get_by_text("were turned on, but cannot be checked now")).to_be_visible()
     assert await page.locator("#toggle-push").inner_text() == "Turn off notifications"
     await page.locator("#toggle-push").click()
     await expect(page.get_by_text("Notifications are off.")).to_be_visible()

@@ -180,8 +180,12 @@ def check_cards(now, quakes, output):
     real = [quake for quake in quakes if not (quake.is_drill or quake.is_cancelled)]
     notice_indexes = [card["index"] for card in output["notice"]]
     if real and now < real[-1].origin_time + 900:
-        corrections = [quakes[index] for index in notice_indexes if index != real[-1].index]
-        assert len(corrections) == len(notice_indexes) - 1 <= 1
+        recent = [quake for quake in real if now < quake.origin_time + 900]
+        strongest = max(recent, key=lambda quake: (quake.intensity_max, quake.origin_time))
+        assert strongest is real[-1] or notice_indexes[0] == strongest.index
+        expected_indexes = {strongest.index, real[-1].index}
+        corrections = [quakes[index] for index in notice_indexes if index not in expected_indexes]
+        assert len(corrections) == len(notice_indexes) - len(expected_indexes) <= 1
         assert all(not quake.is_drill and (quake.is_cancelled or quake.explanation) for quake in corrections)
     else:
         assert notice_indexes in ([], [quakes[-1].index])

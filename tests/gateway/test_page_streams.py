@@ -203,6 +203,19 @@ async def test_backup_outlasts_its_longer_heartbeat_interval_but_keeps_no_page_r
     }
 
 
+@pytest.mark.parametrize("event_type", ["error", "status"])
+async def test_backup_keeps_the_page_ready_while_the_first_gateway_restarts(page, silent_streams, event_type):
+    send_event = """([type, can_warn]) => sources[0].dispatchEvent(
+      new MessageEvent(type, { data: JSON.stringify({ time: Date.now() / 1000, can_warn }) }))"""
+    await page.clock.run_for(15_000)
+    await page.evaluate(send_event, ["status", True])
+    await page.evaluate(send_event, [event_type, False])
+    await page.clock.run_for(1000)
+    assert (await page.evaluate("describeStreams()"))[0] == "ready"
+    await page.clock.run_for(13_000)
+    assert (await page.evaluate("describeStreams()"))[0] != "ready"
+
+
 async def test_page_survives_the_loss_of_one_domain_after_another(page, network, open_domains):
     domains, (first, backup) = await open_domains(east=2, west=2, north=2)
     assert find_domain(domains, first) != find_domain(domains, backup)

@@ -177,5 +177,7 @@ class _Registrar:
             self._refusals.record_response(origin, response.status)
             if response.status in TEMPORARY_PUSH_STATUSES:
                 response.raise_for_status()
+            if response.status in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
+                raise web.HTTPGone(text="the push service has ended this subscription; subscribe again")
             if response.status >= HTTPStatus.MULTIPLE_CHOICES:
                 raise ValueError(f"endpoint: its push service answered with status {response.status}")

@@ -6,7 +6,7 @@
 
 import * as policy from "./policy.js";
 import { predictShaking } from "./shaking.js";
-import { executeAction, findWarning, mergeAlert } from "./warnings.js";
+import { executeAction, findWarning, isPlaceAlarmed, mergeAlert } from "./warnings.js";
 
 const SOUND_DURATION_S_MIN = 20;
 const EVERYWHERE = { latitude: 0, longitude: 0, radiusKm: Infinity };
@@ -21,6 +21,13 @@ export function getAlarmAlert(warning, position) {
   const rankAlert = (alert) => [alert.status === "active", computeSignedIntensity(alert, position), alert.issued_time];
   const open = warning.cancelTime ? [] : policy.listOpenAlerts(warning);
   return policy.findHighest(open, rankAlert) ?? policy.getLastCancellation(warning) ?? policy.getLatestAlert(warning);
+}
+
+/** Return the `place` and the predicted shaking of each place that `warning` has alarmed, or else of `position`, the earliest first. */
+export function listArrivals(warning, alert, position) {
+  const alarmed = position?.places?.filter((place) => isPlaceAlarmed(warning, place)) ?? [];
+  const arrivals = alarmed.map((place) => ({ place, ...predictShaking(alert, place) }));
+  return arrivals.length > 0 ? arrivals.sort((a, b) => a.arrivalTime - b.arrivalTime) : [predictShaking(alert, position)];
 }
 
 /** Record `alert`, and return whether the siren must start. `stepTime` is that of the local clock's last step. */
@@ -40,7 +47,7 @@ export function recordAlert(warnings, alert, { source, clockOffsetS, isOffsetCon
       const { alarmTime, soundEndTime, isDismissed } = action.original;
       Object.assign(item, { alarmTime, soundEndTime, isDismissed, cancelTime: null });
     } else if (action?.kind === "sound") {
-      const soundEndTime = Math.max(time + SOUND_DURATION_S_MIN, predictShaking(action.alert, position).arrivalTime);
+      const soundEndTime = Math.max(time + SOUND_DURATION_S_MIN, listArrivals(item, action.alert, position).pop().arrivalTime);
       Object.assign(item, { alarmTime: time, soundEndTime, isDismissed: false, cancelTime: null });
       isSounding = true;
     }

@@ -13,16 +13,19 @@ import { loadValue, saveValue } from "./storage.js";
 import { GatewayStream } from "./stream.js";
 import { announceDismissals, announceSiren, isSirenElsewhere, listenToTabs, raiseClaim, repeatClaim } from "./tabs.js";
 import * as view from "./view.js";
-import { findWarning, restoreWarning } from "./warnings.js";
+import { findWarning, isPlaceAlarmed, restoreWarning } from "./warnings.js";
 
 const NOTICE_ID = "notice";
 const NOTICE_LIFETIME_MS = 86_400_000;
+const DOUBLE_TAP_INTERVAL_MS = 700;
+const DOUBLE_TAP_DISTANCE_PX = 30;
 const TEST_SOUND_S = 1.5;
 const SIREN_END_TOLERANCE_S = 1;
 const COUNTDOWN_INTERVAL_MS = 100;
 const COMMIT_DELAY_MS = 100;
 const IDLE_INTERVAL_MS = 1000;
 const SETTINGS_RETRY_DELAY_MS = 3000;
+const PUSH_FAILURES = ["failed", "unconfirmed", "unreachable"];
 const PUSH_RETRY_DELAY_MS_MIN = 3000;
 const PUSH_RETRY_DELAY_MS_MAX = 600_000;
 
@@ -36,6 +39,9 @@ const state = {
     return buildPosition(this.places);
   },
   locationError: null,
+  lastLongitudeText: "",
+  /** The last click among the places' controls, with the `places` before it. */
+  lastPlaceClick: null,
   push: loadValue("push") ?? "off",
   isPushRequested: null,
   /** By route, the key of the text about its last test alarm. */
@@ -50,6 +56,8 @@ const state = {
   pushTimer: null,
   wakeLock: null,
 };
+// Their `clockOffsetS` is from an earlier load, and the phone's clock may have been set since.
+const restoredWarnings = [...state.warnings];
 const handlers = {
   // A gateway holds back the versions that cannot reach this threshold in the stream's area, which is the first place's.
   get alarmIntensity() {
@@ -59,7 +67,7 @@ const handlers = {
   listKnownAlerts: () => state.warnings.flatMap(({ alerts }) => alerts),
   onAlert: handleAlert,
   onExplanation: handleExplanation,
-  onStatus: renderPage,
+  onStatus: handleStatus,
 };
 const receipts = new PageReceipts(settings);
 const choice = new GatewayChoice(rankGateways(settings, new URL(".", location).href));
@@ -99,15 +107,18 @@ function renderAlarm(context) {
 function renderPage() {
   const context = getContext();
   const alarm = renderAlarm(context);
-  view.renderStatus(selectStatus(streams, state.position, audioContext.state === "running"));
+  const hasSound = audioContext.state === "running";
+  view.renderStatus(selectStatus(streams, state.position, hasSound), hasSound);
   const statuses = state.places.map((place) => selectStatus(streams, place, true));
   view.renderPlaces(state.places, statuses, state.locationError, savePlaces);
   view.renderPush(state.push, isPushEnabled());
   if (settings.ntfy) renderNtfy();
   view.renderTests(state.tests);
-  for (const [id, warnings] of Object.entries(selectCards(state.warnings, context))) {
-    view.renderWarnings(id, warnings, context);
-  }
+  const cards = selectCards(state.warnings, context);
+  for (const [id, warnings] of Object.entries(cards)) view.renderWarnings(id, warnings, context);
+  // Soon after a real alarm, a cancellation gets no screen of its own.
+  const cancelled = cards.notice.find(({ cancelTime, isDismissed }) => cancelTime && !isDismissed);
+  if (cancelled && !alarm) view.revealCancellation(cancelled, cards.notice);
   const notice = state.explanations.get(NOTICE_ID);
   const networkTime = streams.find(({ heartbeat }) => heartbeat)?.heartbeat.time ?? Date.now() / 1000;
   view.renderOrganizerNotice(1000 * networkTime < notice?.issued_time_ms + NOTICE_LIFETIME_MS ? notice : null);
@@ -139,7 +150,11 @@ async function runTest(route, requestAlarm) {
 /** It registers first, so that the test also covers the stored subscription. */
 async function requestPushTest() {
   const { body, ticket } = await subscribeToPush(settings, state.position, state.language);
-  return requestTestAlarm("v1/push/test", body, { [TICKET_HEADER]: ticket });
+  const result = await requestTestAlarm("v1/push/test", body, { [TICKET_HEADER]: ticket });
+  if (result !== "push_gone") return result;
+  await setPush(false);
+  if (state.push === "off") state.push = "gone";
+  return null;
 }
 
 function updateSiren(endTime, now) {
@@ -162,6 +177,14 @@ function scheduleCommit() {
   state.commitTimer ??= setTimeout(commitWarnings, COMMIT_DELAY_MS);
 }
 
+function handleStatus() {
+  const clockOffsetS = streams.find((stream) => stream.clockOffsetS !== null)?.clockOffsetS;
+  if (clockOffsetS === undefined || restoredWarnings.length === 0) return renderPage();
+  const now = getLocalTime();
+  for (const warning of restoredWarnings.splice(0)) Object.assign(warning, { clockOffsetS, updateTime: Math.min(warning.updateTime ?? now, now) });
+  commitWarnings();
+}
+
 function handleAlert(alert, delivery) {
   const isAlarm = recordAlert(state.warnings, alert, { ...delivery, ...getContext() });
   if (isAlarm) state.isMuted = false;
@@ -175,7 +198,7 @@ function handleAlert(alert, delivery) {
   const weight = Math.max(...streams.map(({ heartbeat }) => heartbeat?.receipt_weight ?? 0));
   // A receipt names an area, and the gateway must learn only that of the first place.
   const [position = null] = state.places;
-  const isFirstPlaceAlarmed = isAlarm && (warning?.placeNames?.includes(position?.name) ?? true);
+  const isFirstPlaceAlarmed = isAlarm && (!warning?.placeNames || !position || isPlaceAlarmed(warning, position));
   receipts.recordAlert(warning, { isAlarm: isFirstPlaceAlarmed, canSound: audioContext.state === "running", position, weight });
 }
 
@@ -239,7 +262,7 @@ async function setPush(isEnabled, retryDelayMs = PUSH_RETRY_DELAY_MS_MIN) {
   } catch (error) {
     console.warn(error);
     if (isEnabled !== state.isPushRequested) return setPush(state.isPushRequested);
-    state.push = "failed";
+    state.push = error.name === "NotAllowedError" ? "failed" : error.wasRegistered ? "unconfirmed" : "unreachable";
     const retry = () => refreshPush(Math.min(2 * retryDelayMs, PUSH_RETRY_DELAY_MS_MAX));
     if (isEnabled) state.pushTimer = setTimeout(retry, retryDelayMs * (0.5 + Math.random()));
   }
@@ -248,18 +271,20 @@ async function setPush(isEnabled, retryDelayMs = PUSH_RETRY_DELAY_MS_MIN) {
 
 /** A subscription that could not be registered again still gets notifications. */
 function isPushEnabled() {
-  return state.push === "on" || (state.push === "failed" && loadValue("push") === "on");
+  return state.push === "on" || (PUSH_FAILURES.includes(state.push) && loadValue("push") === "on");
 }
 
 function refreshPush(retryDelayMs) {
   if (settings.push_key && loadValue("push") === "on" && state.isPushRequested !== false) setPush(true, retryDelayMs);
 }
 
-function setPosition(position) {
+/** `nameAtTap` is the name that was typed when the browser was asked for `position`. */
+function setPosition(position, nameAtTap = "") {
   const nameField = view.getElement("place-name");
-  const { places, error } = addPlace(state.places, nameField.value, position);
+  const name = nameAtTap || nameField.value;
+  const { places, error } = addPlace(state.places, name, position);
   if (error) return setLocationError(error);
-  nameField.value = "";
+  if (nameField.value === name) nameField.value = "";
   savePlaces(places);
   // The status, which says whether the network covers the first place, is off a phone's screen by now.
   if (places.length === 1) scrollTo(0, 0);
@@ -273,7 +298,23 @@ function savePlaces(places) {
   saveValue("places", places);
   saveValue("position", null);
   connectStreams();
-  refreshPush();
+  if (places.length === 0 && isPushEnabled()) setPush(false);
+  else refreshPush();
+}
+
+/** A change of the places moves the controls, so the second tap of a double tap would hit another one. */
+function ignoreDoubleTap(event) {
+  if (event.detail === 0) return;
+  const last = state.lastPlaceClick;
+  const isRepeat =
+    last &&
+    last.places !== state.places &&
+    event.timeStamp - last.event.timeStamp < DOUBLE_TAP_INTERVAL_MS &&
+    Math.hypot(event.clientX - last.event.clientX, event.clientY - last.event.clientY) < DOUBLE_TAP_DISTANCE_PX;
+  state.lastPlaceClick = { event, places: isRepeat ? last.places : state.places };
+  if (!isRepeat) return;
+  event.preventDefault();
+  event.stopPropagation();
 }
 
 /** Another tab has saved a setting, and has also updated the push subscription. */
@@ -313,15 +354,22 @@ view.getElement("language").addEventListener("change", (event) => {
   saveValue("language", event.target.value);
   setLanguage(event.target.value);
 });
+view.getElement("location").addEventListener("click", ignoreDoubleTap, { capture: true });
+view.getElement("location").addEventListener("input", () => (state.lastPlaceClick = null));
 view.getElement("locate").addEventListener("click", () => {
+  const name = view.getElement("place-name").value;
   navigator.geolocation.getCurrentPosition(
-    (result) => setPosition(result.coords),
+    (result) => setPosition(result.coords, name),
     () => setLocationError("location_failed"),
   );
 });
 view.getElement("location-form").addEventListener("submit", (event) => {
   event.preventDefault();
   const { latitude, longitude } = event.target.elements;
+  // A pair in the first field replaces the longitude that is left from the last place.
+  const hasPair = !Object.values(parsePosition(latitude.value, "")).includes(null);
+  if (hasPair && longitude.value === state.lastLongitudeText) longitude.value = "";
+  state.lastLongitudeText = longitude.value;
   const position = parsePosition(latitude.value, longitude.value);
   const invalidAxis = Object.keys(position).find((axis) => position[axis] === null);
   if (invalidAxis) setLocationError(`${invalidAxis}_invalid`);
@@ -334,6 +382,8 @@ view.getElement("test-ntfy").addEventListener("click", () => runTest("ntfy", () 
 view.getElement("dismiss").addEventListener("click", dismissAlarm);
 view.getElement("alarm").addEventListener("cancel", dismissAlarm);
 document.addEventListener("click", handleTap);
+// Escape dismisses the alarm, and a browser does not take it for permission to sound.
+document.addEventListener("keydown", ({ key }) => key === "Escape" || handleTap());
 // A phone can drop the connections of a hidden page without an error event.
 document.addEventListener("visibilitychange", () => {
   if (document.hidden) return;

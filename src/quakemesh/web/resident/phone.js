@@ -4,7 +4,7 @@ import { roundToArea } from "./shaking.js";
 import { loadValue, saveValue } from "./storage.js";
 
 const TEST_TIMEOUT_MS = 30_000;
-const TEST_STATES = { 429: "test_limited", 409: "test_during_alert" };
+const TEST_STATES = { 429: "test_limited", 409: "test_during_alert", 410: "push_gone" };
 
 /** Whoever knows it can send a test alarm to this device, so it is random. */
 const testCode = loadValue("ntfy-test-code") ?? createTestCode();

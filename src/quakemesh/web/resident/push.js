@@ -13,20 +13,36 @@ const FAILURE_TAG = "renewal-failure";
 async function sendSubscription(method, body, headers) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetch("v1/push", { method, headers, body: JSON.stringify(body), signal });
-  if (!response.ok) throw new Error(`${method} v1/push: ${response.status} ${await response.text()}`);
+  if (!response.ok) throw Object.assign(new Error(`${method} v1/push: ${response.status} ${await response.text()}`), { status: response.status });
   return response;
 }
 
 export const loadPreferences = () => loadRecord(PREFERENCES_KEY);
 
-/** Return the body and the ticket of the registration. */
+/** A browser refuses a subscription while it has one for another key, to which no gateway can send any longer. */
+async function subscribeWithKey(pushManager, applicationServerKey) {
+  const options = { userVisibleOnly: true, applicationServerKey };
+  try {
+    return await pushManager.subscribe(options);
+  } catch (error) {
+    if (error.name !== "InvalidStateError") throw error;
+    await removeSubscription(pushManager);
+    return pushManager.subscribe(options);
+  }
+}
+
+/** Return the body and the ticket of the registration. An error has `wasRegistered` if the last one had the same body. */
 async function registerSubscription(registration, preferences) {
   const { applicationServerKey, area, furtherAreas, language, ticket = "", priorityCode } = preferences;
-  const subscription = await registration.pushManager.subscribe({ userVisibleOnly: true, applicationServerKey });
+  const subscription = await subscribeWithKey(registration.pushManager, applicationServerKey);
   const { endpoint, keys } = subscription.toJSON();
   const body = { endpoint, ...keys, area, further_areas: furtherAreas, language, priority_code: priorityCode };
-  const response = await sendSubscription("PUT", body, { [TICKET_HEADER]: ticket });
-  const saved = JSON.stringify({ ...preferences, ticket: response.headers.get(TICKET_HEADER) });
+  const response = await sendSubscription("PUT", body, { [TICKET_HEADER]: ticket }).catch(async (error) => {
+    // The browser would offer the ended subscription again at each attempt.
+    if (error.status === 410) await subscription.unsubscribe();
+    throw Object.assign(error, { wasRegistered: JSON.stringify(body) === preferences.registeredBody });
+  });
+  const saved = JSON.stringify({ ...preferences, registeredBody: JSON.stringify(body), ticket: response.headers.get(TICKET_HEADER) });
   await (await caches.open(CACHE_NAME)).put(PREFERENCES_KEY, new Response(saved));
   for (const notification of await registration.getNotifications({ tag: FAILURE_TAG })) notification.close();
   return { body, ticket: response.headers.get(TICKET_HEADER) };
@@ -59,7 +75,10 @@ export async function renewSubscription(registration) {
 
 export async function unsubscribeFromPush() {
   await caches.delete(CACHE_NAME);
-  const { pushManager } = await navigator.serviceWorker.ready;
+  await removeSubscription((await navigator.serviceWorker.ready).pushManager);
+}
+
+async function removeSubscription(pushManager) {
   const subscription = await pushManager.getSubscription();
   if (!subscription) return;
   await subscription.unsubscribe();

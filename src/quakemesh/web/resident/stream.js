@@ -40,6 +40,8 @@ export class GatewayStream {
   /** Whether the reconnection is put off, because the sibling delivers. */
   #isPostponed = false;
   #eventTime = 0;
+  /** Unlike `#eventTime`, an attempt to connect does not set it. */
+  #receivedTime = -Infinity;
   /** The local `time` of a recent heartbeat, and its `clockOffsetS`, which any delay has lowered. */
   #reference = null;
   #choice;
@@ -78,6 +80,16 @@ export class GatewayStream {
   /** Whether the next heartbeat is not due yet. A backup's last one may still be too old to count. */
   isWithinHeartbeatInterval() {
     return this.heartbeat !== null && getLocalTime() - this.#eventTime <= STATUS_TIMEOUT_S + this.#extraIntervalS;
+  }
+
+  /** Whether any gateway's event has arrived lately, even on a connection that has ended since. */
+  hasRecentEvent() {
+    return getLocalTime() - this.#receivedTime <= STATUS_TIMEOUT_S;
+  }
+
+  /** The network's time minus the local time, or null unless a gateway that can warn has told it. */
+  get clockOffsetS() {
+    return this.heartbeat?.can_warn ? this.#reference.clockOffsetS : null;
   }
 
   /** Whether the gateway has sent nothing for so long that it may hang. */
@@ -215,7 +227,7 @@ export class GatewayStream {
   #addListener(type, handleData) {
     this.#source.addEventListener(type, (event) => {
       if (this.checkSilence()) return;
-      this.#eventTime = getLocalTime();
+      this.#eventTime = this.#receivedTime = getLocalTime();
       handleData(JSON.parse(event.data));
     });
   }

@@ -1,10 +1,10 @@
 // Writes the state to the page. Every state has a text and a symbol, so none depends on color.
 
 import { computeSignedIntensity } from "./alarms.js";
-import { findHighest, getLatestAlert } from "./policy.js";
+import { getLatestAlert } from "./policy.js";
 import { drawShakingMap, findArea } from "./shaking-map.js";
-import { computeDistanceKm, predictShaking } from "./shaking.js";
-import { isCancelled } from "./warnings.js";
+import { predictShaking } from "./shaking.js";
+import { isCancelled, isPlaceAlarmed } from "./warnings.js";
 
 const STATUS_SYMBOLS = {
   ready: "✓",
@@ -17,6 +17,9 @@ const STATUS_SYMBOLS = {
   cannot_warn: "✕",
   disconnected: "✕",
 };
+
+// The page can sound in these, and their own texts say nothing about its sound.
+const LIMITED_STATUSES = ["outside_coverage", "no_sensors", "shadow_mode"];
 
 // The signed area is an upper estimate, and also covers observed shaking that the source does not explain.
 const SIGNED_INTENSITY_MARGIN = 1;
@@ -55,7 +58,8 @@ export function renderLanguage(language, languageTexts) {
   getElement("language").hidden = getElement("settings").hidden = false;
 }
 
-export function renderStatus(status) {
+export function renderStatus(status, hasSound) {
+  setText("status-sound", !hasSound && LIMITED_STATUSES.includes(status) ? formatText("status_also_no_sound") : "");
   getElement("status").dataset.state = status;
   setText("status-symbol", STATUS_SYMBOLS[status]);
   setText("status-title", formatText(`status_${status}`));
@@ -89,7 +93,7 @@ export function renderPlaces(places, statuses, errorKey, onChange) {
       createElement("p", {}, describePosition(place)),
       index > 0 && problems[index] ? createElement("p", {}, formatText(`place_${problems[index]}`)) : "",
       index > 0 ? createButton("move_place_first", place, [place, ...others]) : "",
-      others.length > 0 ? createButton("remove_place", place, others) : "",
+      createButton("remove_place", place, others),
     );
   });
   getElement("location-state").replaceChildren(...(rows.length > 0 ? rows : [formatText("location_unset")]));
@@ -126,19 +130,22 @@ function formatTitle(alert, activeKey) {
 
 const formatLevel = (intensity) => formatText(`intensity_${Math.min(10, Math.max(1, Math.round(intensity)))}`);
 
-/** `getIntensityMin` gives the lowest intensity to show for a place. */
-function describeShaking(alert, position, getIntensityMin = () => 1) {
+/** With `time`, on the alert's clock, each of several places has its own countdown. */
+function describeShaking(alert, position, time = Infinity) {
+  const getRemainingS = (place) => Math.floor(predictShaking(alert, place).arrivalTime - time);
+  const hasCountdown = (place) => getRemainingS(place) > 0 && Math.round(predictShaking(alert, place).intensity) > 1;
   const formatLine = (key, place) => {
     const { intensity, distanceKm } = predictShaking(alert, place);
     return formatText(key, {
       name: place && formatPlaceName(place),
-      level: formatLevel(Math.max(intensity, getIntensityMin(place))),
+      level: formatLevel(Math.max(intensity, computeSignedIntensity(alert, place) - SIGNED_INTENSITY_MARGIN)),
+      seconds: getRemainingS(place),
       magnitude: alert.magnitude.toFixed(1),
       distance: Math.round(distanceKm),
     });
   };
   const lines = position?.places?.[1]
-    ? [formatText("shaking_at_places"), ...position.places.map((place) => formatLine("shaking_at_place", place))]
+    ? [formatText("shaking_at_places"), ...position.places.map((place) => formatLine(hasCountdown(place) ? "shaking_at_place_in" : "shaking_at_place", place))]
     : [formatLine(position ? "shaking_here" : "shaking_at_epicenter", position)];
   return [...lines, formatLine(!position || lines.length > 1 ? "magnitude" : "magnitude_and_distance", position)].join("\n");
 }
@@ -227,6 +234,12 @@ export function renderWarnings(id, warnings, context) {
   getElement(`${id}-cards`).replaceChildren(...warnings.map((warning) => createCard(warning, context, id === "notice")));
 }
 
+/** Scroll once to the card of `warning`, which is one of `noticeWarnings`. */
+export function revealCancellation(warning, noticeWarnings) {
+  if (!hasChanged("revealed-cancellation", warning.cancelTime)) return;
+  getElement("notice-cards").children[noticeWarnings.indexOf(warning)].scrollIntoView({ block: "nearest" });
+}
+
 /** `alarm` is a result of `selectAlarm`. `needsTap` says that it should sound, but cannot. */
 export function renderAlarm(alarm, position, needsTap) {
   const dialog = getElement("alarm");
@@ -237,8 +250,8 @@ export function renderAlarm(alarm, position, needsTap) {
   const countdownKey = remainingS === 1 ? "countdown_one" : "countdown_other";
   const kind = alert.status === "cancelled" ? "cancelled" : alert.drill ? "drill" : "quake";
   const time = new Date(alert.origin_time * 1000).toLocaleTimeString(document.documentElement.lang);
-  const shaking = describeShaking(alert, position, (place) => computeSignedIntensity(alert, place) - SIGNED_INTENSITY_MARGIN);
-  const alarmedPlaces = position?.places?.filter(({ name }) => alarm.warning.placeNames?.includes(name)) ?? [];
+  const shaking = describeShaking(alert, position, alarm.time);
+  const alarmedPlaces = position?.places?.filter((place) => isPlaceAlarmed(alarm.warning, place)) ?? [];
   setText("alarm-places", alarmedPlaces.map(formatPlaceName).join(", "));
   getElement("alarm-advice").hidden = !(kind === "quake" && hasPassed);
   getElement("alarm-timer").hidden = kind === "cancelled";
@@ -246,8 +259,7 @@ export function renderAlarm(alarm, position, needsTap) {
   setText("alarm-action", formatText(kind === "cancelled" ? "cancelled_detail" : "action"));
   setText("alarm-shaking", kind === "cancelled" ? formatText("cancelled_subject", { time }) : shaking);
   setText("countdown", remainingS > 0 ? String(remainingS) : "");
-  const nearest = position?.places?.[1] && findHighest(position.places, (place) => [-computeDistanceKm(alert, place)]);
-  const countdownLabel = formatText(countdownKey) + (nearest ? ` (${formatPlaceName(nearest)})` : "");
+  const countdownLabel = formatText(countdownKey) + (alarm.place && position.places[1] ? ` (${formatPlaceName(alarm.place)})` : "");
   setText("countdown-label", remainingS > 0 ? countdownLabel : formatText(hasPassed ? "shaking_past" : "shaking_now"));
   setText("alarm-sound", needsTap ? formatText("tap_for_sound") : "");
   const explanation = kind === "cancelled" && alarm.warning.explanation;

@@ -1,8 +1,10 @@
 // The list of warnings that the page and the service worker each store, with the newest first. No DOM and no clock.
 //
 // A warning is a state of policy.js, with its applied `alarm`, the `sources` (gateways) that sent it, and possibly
-// `isPresumedDuplicate` and the `placeNames` that it has alarmed. The page adds the fields that alarms.js describes.
+// `isPresumedDuplicate` and the `placeNames` and `alarmedLocations` that it has alarmed.
+// The page adds the fields that alarms.js describes.
 
+import { hasSameLocation, hasSameName } from "./places.js";
 import * as policy from "./policy.js";
 import { computeDistanceKm } from "./shaking.js";
 
@@ -18,6 +20,11 @@ export const isCancelled = (warning) => policy.listOpenAlerts(warning).length ==
 export const isDrill = (warning) => warning.alerts[0].drill;
 export const getOriginTime = (warning) => policy.getLatestAlert(warning).origin_time;
 export const findWarning = (warnings, eventIds) => warnings.find((known) => policy.hasCommonId(known.eventIds, eventIds));
+
+/** A place stays alarmed if the resident renames or moves it. */
+export function isPlaceAlarmed({ placeNames = [], alarmedLocations = [] }, place) {
+  return placeNames.some((name) => hasSameName({ name }, place)) || alarmedLocations.some((location) => hasSameLocation(location, place));
+}
 
 /** A gateway that has sent both warnings without relating them has decided that they are two quakes. */
 export function mayBeDuplicates(a, b) {
@@ -64,15 +71,21 @@ export function mergeAlert(warnings, alert, source) {
  */
 export function executeAction(warnings, warning, position, now) {
   const action = executePolicy(warnings, warning, position, now);
-  if (!position.places || !warning.alarm || warning.alarm.isCancelled) return action;
+  if (!warning.alarm || warning.alarm.isCancelled) return action;
+  const getLocation = ({ latitude, longitude }) => ({ latitude, longitude });
+  if (!position.places) {
+    if (action?.kind === "sound") Object.assign(warning, { placeNames: undefined, alarmedLocations: [getLocation(position)] });
+    return action;
+  }
   // A further place sounds again: the resident may be there, and may have dismissed the alarm of another.
   const isNewAlarm = action?.kind === "sound" && !action.original;
-  const knownNames = isNewAlarm ? [] : ((action?.original ?? warning).placeNames ?? []);
+  const known = isNewAlarm ? {} : (action?.original ?? warning);
   const live = policy.listOpenAlerts(warning).filter((alert) => policy.isLive(alert, now));
   const findAlert = (place) =>
     live.find((alert) => policy.computeAreaIntensity(alert.alarm_area, place) >= (place.alarmIntensity ?? position.alarmIntensity));
-  const added = position.places.filter((place) => !knownNames.includes(place.name) && findAlert(place));
-  warning.placeNames = [...knownNames, ...added.map(({ name }) => name)];
+  const added = position.places.filter((place) => !isPlaceAlarmed(known, place) && findAlert(place));
+  warning.placeNames = [...(known.placeNames ?? []), ...added.map(({ name }) => name)];
+  warning.alarmedLocations = [...(known.alarmedLocations ?? []), ...added.map(getLocation)];
   return added.length > 0 && !isNewAlarm ? { kind: "sound", alert: findAlert(added[0]) } : action;
 }
 
