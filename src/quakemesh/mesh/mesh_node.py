@@ -27,6 +27,7 @@ from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, Lo
 from quakemesh.mesh.membership.protocol_monitor import ProtocolMonitor
 from quakemesh.mesh.membership.roster_exchange import RosterExchange
 from quakemesh.mesh.phase import PhaseTracker
+from quakemesh.mesh.roles.area_reporter import AreaReporter
 from quakemesh.mesh.roles.associator import Associator
 from quakemesh.mesh.roles.reporter import Reporter
 from quakemesh.mesh.roles.role_table import RoleTable
@@ -103,6 +104,7 @@ class MeshNode:
             routes,
         )
         self._roles = RoleTable(context)
+        self._area_reporter = AreaReporter(context)
         self._reporter = Reporter(member, clock, detector.health, phase, events, routes)
         self._widening = WideningMonitor(
             scheduler.create_timer,
@@ -424,6 +426,8 @@ class MeshNode:
                     if sender != self.node_index:
                         self._gossip.compare_digest(sender, message)
                     self._roles.handle_message(sender, message)
+                case messages.AreaQuery():
+                    self._area_reporter.handle_query(sender, message)
                 case messages.SilentTest():
                     self._test_forwarder.handle_test(message)
                 case messages.SilentTestReply():
@@ -480,6 +484,7 @@ class MeshNode:
         self._heartbeat_timer.start()
 
     def _handle_events_changed(self) -> None:
+        self._area_reporter.handle_events_changed()
         for role in self._roles:
             role.handle_events_changed()
 

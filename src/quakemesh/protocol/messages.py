@@ -20,6 +20,7 @@ from quakemesh.protocol.alerts import (
     Evidence,
     LinkBatch,
     LinkCertificate,
+    SignedArea,
     Vote,
     Votes,
 )
@@ -146,6 +147,19 @@ class ShakingReport(_Record, frozen=True, tag=24):
     reference_time_ms: TimeMs
     peaks: Annotated[tuple[ShakingPeak, ...], Meta(max_length=SHAKING_PEAK_COUNT_MAX)]
     evidence: Evidence = ()
+
+
+class AreaQuery(_Record, frozen=True, tag=25):
+    """From a committee member that holds an untrusted version of `event_id`: asks for an `AreaReport`."""
+
+    event_id: EventId
+
+
+class AreaReport(_Record, frozen=True, tag=26):
+    """To the committee: the sender has trusted versions of `event_id` with this area."""
+
+    event_id: EventId
+    area: SignedArea
 
 
 class EventRecord(_Record, frozen=True):
@@ -379,7 +393,7 @@ class SilentTestReply(_Record, frozen=True, tag=31):
 LeaderRequest = Prepare | Lead | Accept | AcceptReconfiguration
 LeaderReply = Promise | ReconfigurationAccepted | Reject | Endorsement | LinkVote
 CommitteeMessage = (
-    LeaderRequest | LeaderReply | LinkRequest | Resignation | Proposal | ShakingReport | Accepted
+    LeaderRequest | LeaderReply | LinkRequest | Resignation | Proposal | ShakingReport | AreaReport | Accepted
 )
 GossipMessage = (
     Announcement
@@ -395,5 +409,14 @@ GossipMessage = (
 )
 TestMessage = SilentTest | SilentTestReply
 Message = (
-    Ping | Ack | Heartbeat | PickReport | Summary | Poll | CommitteeMessage | GossipMessage | TestMessage
+    Ping
+    | Ack
+    | Heartbeat
+    | PickReport
+    | Summary
+    | Poll
+    | AreaQuery
+    | CommitteeMessage
+    | GossipMessage
+    | TestMessage
 )

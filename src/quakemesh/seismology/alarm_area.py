@@ -76,6 +76,29 @@ def merge_areas(*areas: AlarmArea) -> AlarmArea:
     return _join_zones(_split_area(b"".join(areas)))
 
 
+@lru_cache(maxsize=_CACHED_AREA_COUNT)
+def covers_area(area: AlarmArea, other: AlarmArea) -> bool:
+    """Return whether `area` provably has the intensities of `other`, as a result of `limit_area` does."""
+    return area == other or all(
+        (
+            compute_intensity_bounds(area, latitude, longitude).clip(INTENSITY_MIN)
+            > intensities - INTENSITY_STEP
+        ).all()
+        for latitude, longitude, intensities in list_zones(other)
+    )
+
+
+def compute_intensity_bounds(
+    area: AlarmArea, latitude: float, longitude: float, radii_km: FloatArray | float = ZONE_DISTANCES_KM
+) -> FloatArray:
+    """Return an intensity that `area` has throughout each circle of `radii_km` around a position."""
+    bounds = np.zeros(np.shape(radii_km))
+    for zone_latitude, zone_longitude, intensities in list_zones(area):
+        offset_km = compute_distance_km(latitude, longitude, zone_latitude, zone_longitude)
+        bounds = np.maximum(bounds, np.interp(radii_km + offset_km, ZONE_DISTANCES_KM, intensities))
+    return bounds
+
+
 def limit_area(area: AlarmArea, zone_count_max: int = SIGNED_ZONE_COUNT_MAX) -> AlarmArea:
     """Return an area that covers `area`, with at most `zone_count_max` zones and none that another covers.
 

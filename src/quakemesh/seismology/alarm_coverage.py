@@ -6,7 +6,13 @@ from enum import IntEnum
 import numpy as np
 from cachetools import FIFOCache, LRUCache
 
-from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, AlarmArea, compute_area_intensity, list_zones
+from quakemesh.seismology.alarm_area import (
+    ZONE_DISTANCES_KM,
+    AlarmArea,
+    compute_area_intensity,
+    compute_intensity_bounds,
+    list_zones,
+)
 from quakemesh.seismology.alarm_rule import compute_level_forecast
 from quakemesh.seismology.alarm_score import ALARM_INTENSITY, STRONG_AMPLITUDE_M_S2
 from quakemesh.seismology.geometry import compute_distance_km
@@ -65,13 +71,13 @@ class AlarmCoverage:
 
     def _compute_gain(self, area: AlarmArea, zone: AlarmArea, radius_km: float | None) -> Gain:
         ((latitude, longitude, intensities),) = list_zones(zone)
-        bounds = _compute_intensity_bounds(area, latitude, longitude)
+        bounds = compute_intensity_bounds(area, latitude, longitude)
         if intensities[0] >= ALARM_INTENSITY:
             reach_km = float(np.interp(-ALARM_INTENSITY, -intensities, ZONE_DISTANCES_KM))
             if reach_km > self._measure_gap_km(area, latitude, longitude):
                 return Gain.WIDENS
             if radius_km is not None and (
-                _compute_intensity_bounds(area, latitude, longitude, min(reach_km, radius_km))
+                compute_intensity_bounds(area, latitude, longitude, min(reach_km, radius_km))
                 < ALARM_INTENSITY - 1e-6
             ):
                 return Gain.WIDENS
@@ -90,14 +96,3 @@ class AlarmCoverage:
             return math.inf
         distances_km = compute_distance_km(latitude, longitude, *self._find_unalarmed_positions(area))
         return float(np.sort(distances_km)[self._rank - 1])
-
-
-def _compute_intensity_bounds(
-    area: AlarmArea, latitude: float, longitude: float, radii_km: FloatArray | float = ZONE_DISTANCES_KM
-) -> FloatArray:
-    """Return an intensity that `area` has throughout each circle of `radii_km` around a position."""
-    bounds = np.zeros(np.shape(radii_km))
-    for zone_latitude, zone_longitude, intensities in list_zones(area):
-        offset_km = compute_distance_km(latitude, longitude, zone_latitude, zone_longitude)
-        bounds = np.maximum(bounds, np.interp(radii_km + offset_km, ZONE_DISTANCES_KM, intensities))
-    return bounds

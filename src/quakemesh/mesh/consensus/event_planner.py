@@ -12,9 +12,11 @@ from msgspec.structs import replace
 
 from quakemesh.mesh.consensus.area_planner import AreaPlanner, Shaking
 from quakemesh.mesh.consensus.core.records import claims_quake
+from quakemesh.mesh.consensus.earlier_areas import EarlierAreas
 from quakemesh.mesh.consensus.event_merging import KnownEvent, find_survivor, is_long_expired, plan_merges
 from quakemesh.mesh.consensus.event_reports import Report, ReportTable
 from quakemesh.mesh.consensus.known_events import KnownEvents
+from quakemesh.mesh.roles.shaking_events import list_open_alerts
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.certificates import has_quorum
 from quakemesh.protocol.event_ids import build_event_id
@@ -46,6 +48,7 @@ class EventPlanner:
     def __init__(self, stations: StationTable) -> None:
         self._stations = stations
         self._areas = AreaPlanner(stations)
+        self.earlier_areas = EarlierAreas()
         self.may_merge = True
         self.began_in_shadow_mode: Callable[[Alert, float], bool] = lambda _alert, _now: False
         self.get_roster_version: Callable[[], int] = lambda: 0
@@ -155,7 +158,7 @@ class EventPlanner:
         drafts = [] if is_emergency else list(self._plan_refutations())
         if self.may_merge and abs(now - self._merge_check_time) >= _MERGE_CHECK_INTERVAL_S:
             merges = plan_merges(self._events.list_merge_candidates(), is_emergency, now)
-            drafts += merges
+            drafts += [draft for draft in merges if not self.earlier_areas.must_wait(draft, now)]
             self._merge_check_time = -math.inf if merges else now
         excluded_ids = {*busy_event_ids, *(draft.event_id for draft in drafts)}
         groups, shaking = self._group_reports(now, issuer_id, records), self._group_shaking(now)
@@ -168,8 +171,11 @@ class EventPlanner:
                 else:
                     drafts += self._plan_first_version(event_id, reports, now)
         alerts: dict[str, Alert] = {}
-        for draft in drafts:
+        for draft in (*drafts, *self._list_incomplete_alerts(now, is_emergency)):
             if draft.event_id not in busy_event_ids and draft.event_id not in alerts:
+                if not is_emergency and self.earlier_areas.must_wait(draft, now):
+                    continue
+                draft = replace(draft, alarm_area=self.earlier_areas.merge_areas(draft))
                 is_shadow = self.began_in_shadow_mode(draft, now)
                 roster_version = self.get_roster_version() if is_shadow else 0
                 draft = replace(draft, is_shadow=is_shadow, shadow_roster_version=roster_version)
@@ -184,6 +190,10 @@ class EventPlanner:
     def _remove_expired(self, now: float) -> None:
         self._reports.remove_expired(now)
         self._areas.remove_expired(now)
+
+    def _list_incomplete_alerts(self, now: float, is_emergency: bool) -> list[Alert]:
+        alerts = (event.alert for event in self._events.values() if event.is_published(is_emergency))
+        return list(filter(self.earlier_areas.is_incomplete, list_open_alerts(alerts, now)))
 
     def _group_reports(
         self, now: float, issuer_id: int, records: Sequence[EventRecord]

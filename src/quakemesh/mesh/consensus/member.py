@@ -3,6 +3,7 @@
 import math
 import random
 
+from quakemesh.mesh.consensus.area_reports import AreaReportTable
 from quakemesh.mesh.consensus.driver import Driver
 from quakemesh.mesh.consensus.event_planner import EventPlanner
 from quakemesh.mesh.consensus.known_events import build_known_event
@@ -24,6 +25,7 @@ from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.messages import (
     Accept,
     Accepted,
+    AreaReport,
     CommitteeMessage,
     Endorsement,
     Heartbeat,
@@ -108,6 +110,9 @@ class CommitteeMember(RoleMachine):
             self._step_timer.start,
         )
         self._shaking = ShakingReportTable(member, activation.clock, detector, routes, self._planner)
+        self._areas = AreaReportTable(
+            member, activation.clock, channel, detector, events, routes, self._planner
+        )
         self._review_timer = activation.create_timer(self.handle_suspects_changed)
         self._heartbeat_timer = activation.create_timer(self._send_heartbeats)
         self._heartbeat_timer.start()
@@ -141,6 +146,8 @@ class CommitteeMember(RoleMachine):
                 # too.
                 self._majority_monitor.request_results(self._detector.health.timeout_s)
                 self._review_timer.start(self._detector.health.timeout_s + _BUSY_INTERVAL_S)
+            case AreaReport():
+                self._areas.add_report(sender, message)
             case Resignation():
                 self._driver.handle_resignation(sender, message)
             case LinkRequest() | LinkVote():
@@ -167,6 +174,7 @@ class CommitteeMember(RoleMachine):
         self._planner.set_events(build_known_event(entry, self._member.chain.current) for entry in entries)
         # A merge must not be the first version of an ID that any member delivers.
         self._planner.may_merge = not any(entry.is_delivery_pending for entry in entries)
+        self._areas.request_reports()
         self._proposals.review_emergency_alerts()
         self._step_timer.start()
 
@@ -243,5 +251,6 @@ class CommitteeMember(RoleMachine):
             and self._phase.current is Phase.DETECTING
             and not self._driver.has_leader(is_emergency=True)
         )
-        if is_quake_waiting or needs_leader or self._driver.is_busy:
+        is_busy = self._driver.is_busy or self._planner.earlier_areas.is_waiting(self._clock.wall)
+        if is_quake_waiting or needs_leader or is_busy:
             self._step_timer.start(_BUSY_INTERVAL_S)

@@ -1,0 +1,49 @@
+# The state of an earlier event silenced strong shaking
+
+Found by the mesh tester and the history tester (models), on real processes.
+
+| Symptom | Cause |
+|---|---|
+| An M8.0 70 s after a local M5.6 sounded nowhere. | Growing shaking has picks without an onset, so the expired event absorbed it. Its area covered the place already, and nothing was reported. |
+| An M7.5 after the cancellation of an M4.1 sounded late or never. | Any track of the detector, also the cancelled quake's, blocked an event from shaking for 30 s. |
+| A distant M7.5 at intensity 4.5 to 5 never alarmed on ADXL345 sensors. | Without an event, the median site needed 0.6 m/s² within its current pick, and each slow pick restarted that measurement. |
+| Cancelling an old event silenced the soft ground of a new quake. | Every cancellation discarded all shaking that was picked before it. |
+| The S wave of a quake at 300 km never alarmed a patch. | Patches were searched only for alerts that could still alarm. |
+
+## The fix
+
+One rule replaces those gates: a strong peak that no live version covers is reported for an event that can still sound for it, or else starts a new one (`ShakingMonitor.review_field`).
+
+- An alert covers no strong shaking after its expiry. Shaking that continues renews it, under the same ID and with no second sound.
+- A receiver sounds once for an event, so "live" is not enough: a renewed alert would absorb the next quake. The associator remembers when each event alarmed each position (`AlarmHistory`), and names the latest one whose alarm there had
+  ended before the shaking became strong. The committee obeys that, so the two cannot disagree into silence.
+- A slow pick continues its site's record (`SiteRecords`), which gives the time since which it has been strong. That replaces the share of picks with an onset.
+- Only a detection that is still unpublished, and the same quake, defers the new event.
+- A cancellation removes only its own event's shaking.
+- Lasting shaking proves a quake from 0.38 m/s², and a lasting patch at up to 5.5 Hz does too.
+
+## Measurements
+
+The real picker and the replay engine ran on the tester's synthetic waveforms: 5 to 30 nodes in 10 km, and noise of 0.006 to 0.035 m/s². A run fails if a node at intensity IV has no alarm 3.5 s after four of its eight nearest sites reached 4.5.
+Each family had 60 seeds, which were also used for the development.
+
+| Family | Silent / late, before | After | Runs with an extra ID, after |
+|---|--:|--:|--:|
+| M6.5 to M8.4 at 40 to 200 km | 13 / 4 | 0 / 0 | 0 |
+| The same, 33 to 100 s after an M4.8 to M6.3 | 19 / 1 | 0 / 0 | 0 |
+| The same, 5 to 33 s after another quake | 0 / 0 | 0 / 0 | 0 |
+| The same, after a cancellation | 12 / 13 | 0 / 0 | 0 |
+| A main shock after 4 to 15 foreshocks | 0 / 0 | 0 / 0 | 0 |
+| Six homes on soft ground, M8 at 230 to 330 km | 27 / 3 | 1 / 0 | 6 |
+| Shaking that grows for 15 to 50 s, with no onset | 5 / 20 | 1 / 2 | 0 |
+
+Up to two of the 12 were the harness's fault: it cancelled the main shock where the foreshock had no alert.
+
+## What failed
+
+- A lasting patch at up to 8 Hz, the limit for a neighborhood, started an event in 15 of about 12,000 noise cases, mostly thunder at 6.3 to 8 Hz. With 5.5 Hz none does, as before the change.
+- A record continued for 15 s after its last strong report, whatever came in between. A cancelled M4.1 then owned the shaking that began 13 s after its S wave. A report of a weak coda now ends the record.
+- At first a cancelled event owned its later waves only if it had alarmed for them. A real quake that was cancelled in its first version then got a second ID from its S wave, which `tests/mesh/test_orders.py` showed.
+
+- **Cost:** shaking that becomes strong over 30 s after its own quake's alarm, and that the located source does not explain, sounds again under a second ID. Long shaking has 5 to 15% more versions. `ShakingPeak` has other fields.
+- **Test:** `tests/mesh/test_shaking_after_events.py`. All but the case of thunder fail without the fix.
