@@ -7,3 +7,4 @@
   Writing first was rejected, since it would store endpoints that no service has accepted.
 - **Cost:** None.
 - **Test:** `test_device_is_not_told_that_notifications_are_on_before_they_are`.
+- **Reproduction:** The tester's script still exits 1, because it counts that message whatever its text. Its output shows the new title.

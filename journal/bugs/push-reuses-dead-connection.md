@@ -9,6 +9,7 @@
 - **Cost:** An alarm that finds the dead connection is 5 s late.
 - **Test:** `test_alarm_is_retried_on_a_new_connection_if_the_old_one_is_silently_dead`, against nginx.
 
-**Second fix.** Where the path itself has died, `TCP_USER_TIMEOUT` now ends the connection after 1.5 s, and libcurl repeats the request on a new one:
-`test_connection_whose_path_has_died_is_replaced_before_the_request_times_out`. A request timeout of 0.5 s was rejected, since it would repeat every
-message to a service that is only slow. Behind a proxy that still acknowledges, the alarm remains 5 s late.
+**A second fix was undone.** `TCP_USER_TIMEOUT` of 1.5 s replaced a connection whose path had died. A tester (a model) then raised the round trip to 2.2 s without
+loss, as on a full uplink: the option ended live connections and every new handshake, and 8 of 24 devices got the alarm, against all 24 without it
+(`test_slow_handshake_is_no_failure`). A request timeout of 0.5 s was rejected for the same reason. The 5 s remain:
+`test_connection_whose_path_has_died_is_replaced_before_the_request_times_out` is an expected failure. Untried: repeating the request on a second connection while the first stays open.

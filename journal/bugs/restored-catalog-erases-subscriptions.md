@@ -17,3 +17,8 @@
 - **Test:** `tests/gateway/test_push_recovery.py`.
   `test_refresh_downloads_only_changes_while_the_catalog_knows_them` had asserted the loss, and now expects
   the subscription.
+
+**Second fix.** A tester (a model) let the sender with the older copy offer first. The catalog took that upload for a resident's later change, and refused the newer
+copy. A returned copy's change now carries the time of its sender's cursor: `test_newer_of_two_copies_wins_in_either_order`. The first copy still wins if 100,000
+further changes have passed before the second arrives. The same tester found that a 401 was reported as an outage of the catalog:
+`test_refusal_by_the_catalog_is_not_reported_as_its_outage`.

@@ -9,6 +9,16 @@ import struct
 _SO_ATTACH_FILTER, _BPF_RETURN = 26, 0x06
 
 
+def filter_packets(tcp_socket, is_dropped):
+    """It needs Linux."""
+    program = ctypes.create_string_buffer(
+        struct.pack("HBBI", _BPF_RETURN, 0, 0, 0 if is_dropped else 2**32 - 1)
+    )
+    tcp_socket.setsockopt(
+        socket.SOL_SOCKET, _SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program))
+    )
+
+
 class TcpProxy:
     def __init__(self, target_port):
         self.port, self.writers = None, set()
@@ -18,11 +28,9 @@ class TcpProxy:
         self._silent_writers |= self.writers
 
     def drop_packets(self):
-        """Unlike silence, this also stops the acknowledgements. It needs Linux."""
-        program = ctypes.create_string_buffer(struct.pack("HBBI", _BPF_RETURN, 0, 0, 0))
+        """Unlike silence, this also stops the acknowledgements."""
         for writer in (item for item in self.writers if not item.is_closing()):
-            option = struct.pack("HP", 1, ctypes.addressof(program))
-            writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, option)
+            filter_packets(writer.get_extra_info("socket"), is_dropped=True)
 
     async def forward_connection(self, reader, writer):
         target_reader, target_writer = await asyncio.open_connection("127.0.0.1", self._target_port)
@@ -40,7 +48,8 @@ class TcpProxy:
 async def open_tcp_proxy(target_port):
     proxy = TcpProxy(target_port)
     server = await asyncio.start_server(proxy.forward_connection, "127.0.0.1", 0)
-    proxy.port = server.sockets[0].getsockname()[1]
+    proxy.listener = server.sockets[0]
+    proxy.port = proxy.listener.getsockname()[1]
     try:
         yield proxy
     finally:

@@ -86,6 +86,22 @@ async def test_restored_catalog_gets_back_later_subscriptions_and_keeps_its_own_
             await setup.wait_for_languages(sender, moved="es", changed="en", later="en", new="en")
 
 
+@pytest.mark.parametrize("order", [("es", "en"), ("en", "es")])
+async def test_newer_of_two_copies_wins_in_either_order(tmp_path, order):
+    (setup := Setup(tmp_path)).save_backup()
+    shards = {language: shard.Shard(setup.config, 0, None, lambda _: None) for language in ("en", "es")}
+    async with setup.catalog.serve_catalog():
+        for language, copy in shards.items():
+            await asyncio.sleep(0.002)
+            await setup.save_devices(resident=language)
+            await copy.synchronize()
+    setup.restore_backup()
+    async with setup.catalog.serve_catalog():
+        for language in order:
+            await shards[language].synchronize()
+        assert [row["language"] for row in await read_subscriptions(setup.config)] == ["es"]
+
+
 async def test_running_sender_refills_an_empty_catalog(tmp_path):
     (setup := Setup(tmp_path)).save_backup()
     async with run_sender(setup.config, None) as sender:

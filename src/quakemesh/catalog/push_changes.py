@@ -2,6 +2,7 @@
 
 A cursor is a change's sequence number and token. A restored database reuses numbers, but no tokens. A token
 has the time, a lineage that a log keeps from its first change, and a random part. Release 0.3 has no parts.
+That of a copy which a sender has returned ends with the time of that sender's cursor.
 """
 
 import secrets
@@ -26,22 +27,35 @@ _TIME_LENGTH, _LINEAGE_LENGTH, _TOKEN_LENGTH = 12, 8, 28
 class _Token(NamedTuple):
     time_ms: int = 0
     lineage: str = ""
+    data_time_ms: int = 0
+    """When the change's data was last known to be current."""
 
 
 def _parse_token(token: str) -> _Token:
-    if len(token) != _TOKEN_LENGTH:
+    if len(token) < _TOKEN_LENGTH:
         return _Token()
-    return _Token(int(token[:_TIME_LENGTH], 16), token[_TIME_LENGTH : _TIME_LENGTH + _LINEAGE_LENGTH])
+    time_text, lineage = token[:_TIME_LENGTH], token[_TIME_LENGTH : _TIME_LENGTH + _LINEAGE_LENGTH]
+    return _Token(int(time_text, 16), lineage, int(token[_TOKEN_LENGTH:] or time_text, 16))
 
 
-def record_changes(connection: sa.Connection, subscription_ids: Sequence[str]) -> None:
-    """Write transactions are serialized, so the numbers increase in the order of the commits."""
+def _get_cursor_time_ms(cursor: str) -> int:
+    return _parse_token(cursor.partition("-")[2]).time_ms
+
+
+def record_changes(
+    connection: sa.Connection, subscription_ids: Sequence[str], copy_cursor: str | None = None
+) -> None:
+    """Write transactions are serialized, so the numbers increase in the order of the commits.
+
+    With `copy_cursor`, the data is a sender's copy, which that of a later cursor may replace.
+    """
+    suffix = "" if copy_cursor is None else f"{_get_cursor_time_ms(copy_cursor):0{_TIME_LENGTH}x}"
     last = connection.execute(_LAST_CHANGE).first()
     sequence, previous = (0, _Token()) if last is None else (last.sequence, _parse_token(last.token))
     time_ms = max(round(1000 * time.time()), previous.time_ms)
     prefix = f"{time_ms:0{_TIME_LENGTH}x}{previous.lineage or secrets.token_hex(_LINEAGE_LENGTH // 2)}"
     rows = [
-        (number, prefix + secrets.token_hex((_TOKEN_LENGTH - len(prefix)) // 2), subscription_id)
+        (number, prefix + secrets.token_hex((_TOKEN_LENGTH - len(prefix)) // 2) + suffix, subscription_id)
         for number, subscription_id in enumerate(subscription_ids, sequence + 1)
     ]
     insert_rows(connection, push_changes, ("sequence", "token", "subscription_id"), rows)
@@ -60,10 +74,10 @@ def is_lost(connection: sa.Connection, cursor: str) -> bool:
 
 def list_later_ids(connection: sa.Connection, cursor: str, subscription_ids: Sequence[str]) -> set[str]:
     """Return those that have changed here after the time of `cursor`, or may have, if the log is short."""
-    time_ms, first = _parse_token(cursor.partition("-")[2]).time_ms, connection.execute(_FIRST_CHANGE).first()
+    time_ms, first = _get_cursor_time_ms(cursor), connection.execute(_FIRST_CHANGE).first()
     statement = sa.select(push_changes).where(push_changes.c.subscription_id.in_(subscription_ids))
     rows = connection.execute(statement)
-    later_ids = {row.subscription_id for row in rows if _parse_token(row.token).time_ms > time_ms}
+    later_ids = {row.subscription_id for row in rows if _parse_token(row.token).data_time_ms > time_ms}
     if first is not None and first.sequence > 1 and _parse_token(first.token).time_ms > time_ms:
         column = push_subscriptions.c.id
         later_ids.update(connection.execute(sa.select(column).where(column.in_(subscription_ids))).scalars())

@@ -6,9 +6,13 @@ from importlib import resources
 from typing import NamedTuple
 
 from quakemesh.protocol.alerts import Alert
+from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.ground_motion import predict_shaking
 
 PAGE_DIRECTORY = resources.files("quakemesh.web") / "resident"
+
+_SIGNED_INTENSITY_MARGIN = 1.0
+"""As on the page: the area is an upper estimate, and has observed shaking that the source cannot explain."""
 
 
 class Wording(NamedTuple):
@@ -44,7 +48,9 @@ def describe_alert(alert: Alert, language: str, position: tuple[float, float] | 
     if alert.status == "cancelled":
         title = texts["drill_cancelled_title" if alert.drill else "cancelled_title"]
         return Wording(title, "", texts["cancelled_detail"])
-    intensity = predict_shaking(solution, *position or (solution.latitude, solution.longitude)).intensity
+    point = position or (solution.latitude, solution.longitude)
+    signed_intensity = float(compute_area_intensity(alert.get_alarm_area(), *point))
+    intensity = max(predict_shaking(solution, *point).intensity, signed_intensity - _SIGNED_INTENSITY_MARGIN)
     template = f"{texts['shaking_here' if position else 'shaking_at_epicenter']} {texts['magnitude']}"
     description = template.format(
         level=texts[f"intensity_{round(intensity)}"], magnitude=f"{solution.magnitude:.1f}"

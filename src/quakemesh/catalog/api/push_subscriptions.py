@@ -151,7 +151,7 @@ def _restore_subscriptions(connection: sa.Connection, cursor: str, copies: dict[
         if key not in later_ids and (key in stored or key[:_PREFIX_LENGTH] not in full_prefixes)
     ]
     insert_rows(connection, push_subscriptions, ("id", "data"), rows, replace=True)
-    push_changes.record_changes(connection, [key for key, _ in rows])
+    push_changes.record_changes(connection, [key for key, _ in rows], cursor)
 
 
 def _count_rows(connection: sa.Connection, prefix: str, excluded_id: str = "") -> int:

@@ -2,8 +2,6 @@
 
 import asyncio
 import math
-import os
-import socket
 import ssl
 import threading
 import time
@@ -19,8 +17,6 @@ STREAM_COUNT = 100
 
 CERTIFICATE_FILE = ssl.get_default_verify_paths().cafile
 
-_ACKNOWLEDGEMENT_TIMEOUT_S = 1.5
-"""Three retransmissions. Unlike a short timeout for requests, it spares a service that is only slow."""
 _HTTP1_CONNECTION_COUNT = 8
 # libcurl visits every open request whenever it reads their socket, so reading at each response would
 # double the cost of a request (journal/web-push.md).
@@ -125,22 +121,11 @@ def _create_multi() -> pycurl.CurlMulti:
     return multi
 
 
-def _set_acknowledgement_timeout(descriptor: int, _purpose: int) -> int:
-    """Let Linux end a connection whose path has died, which libcurl then replaces."""
-    if hasattr(socket, "TCP_USER_TIMEOUT"):
-        with socket.socket(fileno=os.dup(descriptor)) as duplicate:
-            duplicate.setsockopt(
-                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * _ACKNOWLEDGEMENT_TIMEOUT_S)
-            )
-    return int(pycurl.SOCKOPT_OK)
-
-
 def _create_handle() -> pycurl.Curl:
     handle = pycurl.Curl()
     handle.setopt(pycurl.TIMEOUT_MS, round(1000 * REQUEST_TIMEOUT_S))
     handle.setopt(pycurl.PIPEWAIT, True)
     handle.setopt(pycurl.TCP_NODELAY, False)  # libcurl writes each request separately; TCP joins them.
-    handle.setopt(pycurl.SOCKOPTFUNCTION, _set_acknowledgement_timeout)
     handle.setopt(pycurl.NOSIGNAL, True)
     handle.setopt(pycurl.PROXY, "")
     handle.setopt(pycurl.USERAGENT, "quakemesh")

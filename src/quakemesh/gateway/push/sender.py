@@ -105,6 +105,7 @@ class PushSender:
         on_ready()
         async with self._tasks:
             self._tasks.create_task(self._report_changes())
+            self._tasks.create_task(self._renew_alarms())
             self._tasks.create_task(self._maintain_file())
             await self._shard.may_download.wait()
             self._tasks.create_task(self._renew_agreements())
@@ -117,9 +118,9 @@ class PushSender:
             return status
         problem = None
         if not self._is_ready:
-            problem = f"only {shard.recipient_count} subscriptions are loaded, and the catalog is unavailable"
+            problem = f"only {shard.recipient_count} subscriptions are loaded, and {shard.catalog_error}"
         elif shard.catalog_error is not None:
-            problem = "new subscriptions get no alarm, because the catalog is unavailable"
+            problem = f"new subscriptions get no alarm, because {shard.catalog_error}"
         elif shard.file_error is not None:
             problem = "it cannot write its copy of the subscriptions"
         outages = {
@@ -152,6 +153,14 @@ class PushSender:
                 await asyncio.sleep(min(interval_s, _REFRESH_INTERVAL_S_MIN))
             else:
                 await wait_for_event(self._must_refresh, interval_s)
+
+    async def _renew_alarms(self) -> None:
+        """The version with the later expiry may have arrived before the first one's ended."""
+        while True:
+            await asyncio.sleep(STATUS_INTERVAL_S)
+            for state in self._state.warnings:
+                if any(version.is_live(get_uptime_s()) for version in state.versions):
+                    self._plan_notifications(state, self._areas)
 
     async def _delete_gone_subscriptions(self) -> None:
         while True:
@@ -203,7 +212,9 @@ class PushSender:
             )
 
     def _has_notification(self, action: Action, area: _Position) -> bool:
-        return area in self._notifications.get((action.kind, action.warning_id), ())
+        """An alarm that has expired is due again, for those who lack it, if a later version is live."""
+        notification = self._notifications.get((action.kind, action.warning_id), {}).get(area)
+        return notification is not None and (action.kind != "sound" or get_uptime_s() < notification.deadline)
 
     def _start_notifications(self, actions: list[Action], applied: AppliedState, area: _Position) -> None:
         for action in actions:
@@ -245,7 +256,7 @@ class PushSender:
         notification.progress = self._shard.get_progress(f"{key[0]} {key[1]} {issued_time}")
         notifications = self._notifications.setdefault(key, {})
         if (previous := notifications.get(area)) is not None:
-            if previous.progress is notification.progress:
+            if previous.progress is notification.progress and get_uptime_s() < previous.deadline:
                 return
             previous.deadline = 0.0  # A retry must not follow its correction.
         notifications[area] = notification

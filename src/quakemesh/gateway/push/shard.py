@@ -9,6 +9,7 @@ import sqlite3
 import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Collection
+from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -16,7 +17,7 @@ import aiohttp
 import msgspec
 
 from quakemesh.gateway.config import PushConfig
-from quakemesh.gateway.outputs.errors import describe_error
+from quakemesh.gateway.outputs.errors import describe_error, get_error_status
 from quakemesh.gateway.push.assignment import RangeRoles
 from quakemesh.gateway.push.recipients import Progress, Recipient
 from quakemesh.gateway.push.shard_file import ShardFile
@@ -51,6 +52,7 @@ _MESSAGE_COUNT_MAX = 256
 _FILE_ERRORS = (OSError, sqlite3.Error, msgspec.DecodeError)
 _TEMPORARY_FILE_ERRORS = (OSError, sqlite3.OperationalError)
 _CATALOG_ERRORS = (aiohttp.ClientError, TimeoutError, msgspec.DecodeError)
+_REFUSAL_PROBLEM = "the catalog refuses this gateway; check catalog_token, its membership and its clock"
 _ValueT = TypeVar("_ValueT")
 _decode_subscription = msgspec.json.Decoder(PushSubscription).decode
 
@@ -176,7 +178,8 @@ class Shard:
         except _CATALOG_ERRORS as error:
             if self.catalog_error is None:
                 _logger.warning("cannot refresh the push subscriptions: %s", describe_error(error))
-            self.catalog_error = describe_error(error)
+            is_refused = get_error_status(error) == HTTPStatus.UNAUTHORIZED
+            self.catalog_error = _REFUSAL_PROBLEM if is_refused else "the catalog is unavailable"
             return
         self.catalog_error, self.is_complete = None, True
 
