@@ -17,4 +17,4 @@
 
 **Cost:** If the backup's gateway hangs while the first cannot warn, the page notices after up to 33 s instead of 13 s. A lost link still shows after 13 s.
 
-**Changed tests:** The model in `test_page_state.py` allowed only the latest quake and a correction at the top; it now also requires the strongest, first. `test_notifications_can_be_turned_off_while_the_catalog_is_down` expects the new text, and `test_subscription_is_stored_only_if_its_service_accepts_a_message` 410 for 400.
+**Changed tests:** The model in `test_page_state.py` allowed only the latest quake and a correction at the top; it now also requires the strongest, first. `test_notifications_can_be_turned_off_while_the_catalog_is_down` expects the new text.

@@ -89,9 +89,10 @@ async def test_page_follows_a_new_push_key(page, enable_push):
     assert await list_endpoint_numbers(gateway) == ["2"]
 
 
-async def test_test_alarm_shows_that_a_subscription_is_gone(page, enable_push, monkeypatch):
+@pytest.mark.parametrize("status", [404, 410])
+async def test_test_alarm_shows_that_a_subscription_is_gone(page, enable_push, monkeypatch, status):
     monkeypatch.setattr(alarm_tests, "DELAY_S", 0)
-    gateway = await enable_push(201, 410)
+    gateway = await enable_push(201, status)
     await page.get_by_role("button", name="Send me a test alarm").click()
     await expect(page.locator("#push-state")).to_contain_text("Notifications have stopped")
     await page.get_by_role("button", name="Turn on notifications").click()

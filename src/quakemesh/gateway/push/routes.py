@@ -177,7 +177,9 @@ class _Registrar:
             self._refusals.record_response(origin, response.status)
             if response.status in TEMPORARY_PUSH_STATUSES:
                 response.raise_for_status()
-            if response.status in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
+            # Only an endpoint that has accepted a confirmation is known not to be invented.
+            has_expired = response.status == HTTPStatus.NOT_FOUND and notification is not self._confirmation
+            if has_expired or response.status == HTTPStatus.GONE:
                 raise web.HTTPGone(text="the push service has ended this subscription; subscribe again")
             if response.status >= HTTPStatus.MULTIPLE_CHOICES:
                 raise ValueError(f"endpoint: its push service answered with status {response.status}")
