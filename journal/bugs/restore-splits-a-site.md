@@ -11,3 +11,5 @@
 **Cost:** A host up to 100 m from such a member can share its site. `move` corrects that.
 
 **Test:** `test_neighbor_of_a_member_that_a_restore_recovered_shares_its_site` in `tests/administration/join/test_applications.py`.
+
+**Regression:** The first version let a rounded position override an exact neighbor, and so split that building. The tester of these fixes (a model) found it. An exact neighbor now comes first, which the same test covers.

@@ -215,7 +215,7 @@ async def test_neighbor_of_a_member_that_a_restore_recovered_shares_its_site(org
     organizer.run_command("backup", root / "backup", standard_input=PASSPHRASE_INPUT)
     submissions = [
         build_submission(index, latitude=latitude, longitude=-122.3004)
-        for index, latitude in enumerate((37.90049, 37.90052, 37.9012))
+        for index, latitude in enumerate((37.90049, 37.90052, 37.90085, 37.90075))
     ]
     async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
         node_ids = await submit_applications(url, *submissions)
@@ -226,7 +226,7 @@ async def test_neighbor_of_a_member_that_a_restore_recovered_shares_its_site(org
     organizer.restore_backup(root / "backup", root / "lost/roster.bin")
     organizer.run_command("approve", "--all", "--yes")
     site_ids = [get_station(organizer, node_id).site_id for node_id in node_ids]
-    assert site_ids[0] == site_ids[1] != site_ids[2]
+    assert site_ids[0] == site_ids[1] != site_ids[2] == site_ids[3]
 
 
 async def test_application_that_arrives_during_the_confirmation_is_not_approved(organizer, url, monkeypatch):

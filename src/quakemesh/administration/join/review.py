@@ -99,7 +99,8 @@ def approve_applications(
         if stored.state == "approved":
             continue
         station = _build_station(application, index)
-        if (row := _find_rounded_site(rounded_table, station)) is not None:
+        is_new_site = station.site_id == _get_own_site_id(station.node_id)
+        if is_new_site and (row := _find_rounded_site(rounded_table, station)) is not None:
             station = replace(station, site_id=rounded_stations[row].site_id)
         add_entry(registry, Entry(station))
         index.add_station(station)
@@ -125,9 +126,13 @@ def _find_rounded_site(rounded: StationTable, station: Station) -> int | None:
     return int(distances_km.argmin()) if (distances_km <= SITE_RADIUS_KM).any() else None
 
 
+def _get_own_site_id(node_id: str) -> str:
+    return f"site-{node_id.removeprefix('host-')}"
+
+
 def _build_station(application: Application, index: StationIndex) -> Station:
     node_id, submission = application.node_id, application.submission
-    site_id, elevation_m = f"site-{node_id.removeprefix('host-')}", 0.0
+    site_id, elevation_m = _get_own_site_id(node_id), 0.0
     if nearest := index.find_nearest(submission.latitude, submission.longitude):
         neighbor, distance_km = nearest
         elevation_m = neighbor.elevation_m
