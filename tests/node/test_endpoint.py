@@ -1,8 +1,10 @@
 """The start of a member's UDP endpoint, and the order in which it handles datagrams."""
 
+import socket
 from unittest.mock import Mock
 
 import uvloop
+from msgspec.structs import replace
 
 from quakemesh.member import endpoint
 from quakemesh.member.environment import Environment
@@ -10,7 +12,7 @@ from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.protocol import wire
 from quakemesh.protocol.messages import Announcement, Ping, Role, Summary
 from support.protocol.signing import build_alert, sign_certificate
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 from tests.node.loopback import write_network
 
 
@@ -63,19 +65,35 @@ def test_stalled_link_buffers_few_probes_and_still_takes_a_certificate(tmp_path)
         wire.encode_datagram(bytes(32), wire.Header(1, 0, needs_ack=False), message)
         for message in (Ping(), Announcement(Role.MEMBER, sign_certificate(build_alert())))
     )
-    buffered, transport = [], Mock()
-    transport.is_closing.return_value = False
-    transport.sendto = lambda payload, _address: buffered.append(payload)
-    transport.get_write_buffer_size = lambda: sum(map(len, buffered))
+    buffered = []
 
     async def send_burst():
         async with endpoint.open_endpoint(write_network(tmp_path)[0].mesh, Environment(), Mock()) as member:
-            real_transport, member._transport = member._transport, transport
+            udp_socket = member._socket.socket
+            stalled = member._socket.socket = Mock(wraps=udp_socket, sendto=Mock(side_effect=BlockingIOError))
             datagrams = [
                 Datagram(1, ("127.0.0.1", 9), payload, "") for payload in (*[ping] * 2000, announcement)
             ]
             member.execute_effects(Effects(datagrams))
-            member._transport = real_transport
+            stalled.sendto = lambda payload, address: address[1] == 9 and buffered.append(payload)
+            await wait_until(lambda: announcement in buffered)
 
     uvloop.run(send_burst())
     assert len(buffered) < 1000 and buffered[-1] == announcement
+
+
+async def test_answer_comes_from_the_address_that_the_peer_wrote_to(tmp_path):
+    """A home's router drops a datagram from any other. The default source toward the peer is 127.0.0.1."""
+    config, sources = replace(write_network(tmp_path)[0].mesh, host="0.0.0.0"), []
+    environment = Environment(wrap_receive=lambda _: lambda _payload, source: sources.append(source))
+    with socket.socket(type=socket.SOCK_DGRAM) as peer:
+        peer.bind(("127.0.0.1", 0))
+        peer.settimeout(TIMEOUT_S)
+        async with endpoint.open_endpoint(config, environment, Mock()) as member:
+            port = member.node.roster.get_address(member.node.node_index)[1]
+            for host in ("127.0.0.2", "127.0.0.1", "127.0.0.3"):
+                sources.clear()
+                peer.sendto(b"request", (host, port))
+                await wait_until(lambda: peer.getsockname() in sources)
+                member.execute_effects(Effects([Datagram(1, peer.getsockname(), b"answer", "")]))
+                assert peer.recvfrom(100) == (b"answer", (host, port))

@@ -9,7 +9,7 @@ import socket
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Any, cast
+from typing import Annotated
 
 import msgspec
 
@@ -19,13 +19,13 @@ from quakemesh.http.listener import build_bind_error
 from quakemesh.member.address_store import maintain_addresses, read_peer_addresses
 from quakemesh.member.environment import Environment
 from quakemesh.member.epoch_store import read_epoch_changes, store_epoch_changes
-from quakemesh.member.ipv6 import Ipv6Socket, open_ipv6_socket
+from quakemesh.member.ipv6 import open_ipv6_socket
+from quakemesh.member.mesh_socket import BATCH_SIZE, MeshSocket
 from quakemesh.member.reachability_monitor import ReachabilityMonitor
 from quakemesh.mesh.clock import STEP_CHECK_INTERVAL_S, Instant
 from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.mesh.transport.inbox import DATAGRAM_COUNT_MAX, Inbox
-from quakemesh.mesh.transport.priority import Priority, get_priority
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.frames import is_ipv6
 from quakemesh.protocol.keys import read_signing_key
@@ -35,11 +35,6 @@ from quakemesh.protocol.roster_transfer import Block
 from quakemesh.side_jobs import run_with_restart
 
 _RECEIVE_BUFFER_BYTES = 2 * 1024 * 1024
-_BUFFER_BYTES_MAX = 16 * 1024
-_URGENT_BUFFER_BYTES_MAX = 128 * 1024
-# libuv reads this many datagrams before it runs timers.
-_BATCH_SIZE = 32
-_READ_BYTES_MAX = 2048
 _TIMER_RESOLUTION_S = 0.001
 _READ_TIMEOUT_S = 2.0
 
@@ -79,7 +74,7 @@ class RevokedKeyError(InputError):
         self.catalog_key = catalog_key
 
 
-class MeshEndpoint(asyncio.DatagramProtocol):
+class MeshEndpoint:
     """Sends the datagrams of each `Effects` and passes the rest to `handle_effects`."""
 
     def __init__(
@@ -92,8 +87,9 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self.node = node
         self.reachability_monitor = ReachabilityMonitor(node)
         self.received_rosters: asyncio.Queue[list[Block]] = asyncio.Queue(1)
-        self._socket = udp_socket
-        self._ipv6_socket: Ipv6Socket | None = None
+        self._socket = MeshSocket(udp_socket, self.datagram_received)
+        self._ipv6_socket: MeshSocket | None = None
+        self._is_closed = False
         self._inbox = Inbox()
         self._batch_handle: asyncio.Handle | None = None
         self._socket_poll = select.poll()
@@ -111,31 +107,27 @@ class MeshEndpoint(asyncio.DatagramProtocol):
     def read_clock(self) -> Instant:
         return Instant(self._get_monotonic_time(), self._environment.get_wall_time())
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.DatagramTransport, transport)
-
     def enable_ipv6(self, port: int) -> bool:
-        self._ipv6_socket = open_ipv6_socket(port, _RECEIVE_BUFFER_BYTES, self.datagram_received)
-        if self._ipv6_socket is not None:
-            self._socket_poll.register(self._ipv6_socket.socket, select.POLLIN)
-        return self._ipv6_socket is not None
+        """Beside the IPv4 socket, whose addresses would otherwise need a conversion for every datagram."""
+        if (udp_socket := open_ipv6_socket(port, _RECEIVE_BUFFER_BYTES)) is not None:
+            self._ipv6_socket = MeshSocket(udp_socket, self.datagram_received)
+            self._socket_poll.register(udp_socket, select.POLLIN)
+        return udp_socket is not None
 
     def close_sockets(self) -> None:
-        self._transport.close()
-        if self._ipv6_socket is not None:
-            self._ipv6_socket.close()
+        self._is_closed = True
+        for mesh_socket in filter(None, (self._socket, self._ipv6_socket)):
+            mesh_socket.close()
+        self._inbox.clear()
+        if self._timer is not None:
+            self._timer.cancel()
 
     def start_node(self) -> None:
         """Earlier datagrams are dropped, because the owner of this endpoint could not act on an alert yet."""
         self._is_started = True
         self.execute_effects(self.node.start(self.read_clock()))
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._inbox.clear()
-        if self._timer is not None:
-            self._timer.cancel()
-
-    def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
+    def datagram_received(self, data: bytes, addr: Address) -> None:
         if data.startswith(PROBE_PREFIX):
             self.reachability_monitor.handle_probe(data)
         elif self._is_started:
@@ -171,12 +163,10 @@ class MeshEndpoint(asyncio.DatagramProtocol):
 
     def _handle_batch(self) -> None:
         try:
-            if len(self._inbox) >= _BATCH_SIZE:
+            if len(self._inbox) >= BATCH_SIZE:
                 # A certificate may wait at the end of the socket's queue.
-                with contextlib.suppress(OSError):
-                    for _ in range(DATAGRAM_COUNT_MAX):
-                        self.datagram_received(*self._socket.recvfrom(_READ_BYTES_MAX))
-            for _ in range(min(len(self._inbox), _BATCH_SIZE)):
+                self._socket.read_datagrams(DATAGRAM_COUNT_MAX)
+            for _ in range(min(len(self._inbox), BATCH_SIZE)):
                 start_time = self._get_monotonic_time()
                 self._receive(*self._inbox.pop_datagram())
                 self.node.record_datagram_cost(self._get_monotonic_time() - start_time)
@@ -188,23 +178,13 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self.execute_effects(self.node.receive_datagram(payload, source, self.read_clock()))
 
     def _send_datagram(self, datagram: Datagram) -> None:
-        if is_ipv6(datagram.address):
-            if self._ipv6_socket is not None:
-                self._ipv6_socket.send_datagram(datagram.payload, datagram.address)
-        elif not self._transport.is_closing() and self._admit_datagram(datagram):
-            self._transport.sendto(datagram.payload, datagram.address)
-
-    def _admit_datagram(self, datagram: Datagram) -> bool:
-        """The transport buffers what a stalled link refuses, so votes would wait behind stale probes."""
-        if not (byte_count := cast(asyncio.WriteTransport, self._transport).get_write_buffer_size()):
-            return True
-        is_urgent = get_priority(datagram.payload) in (Priority.WARNING, Priority.PROPOSAL)
-        if byte_count < (_URGENT_BUFFER_BYTES_MAX if is_urgent else _BUFFER_BYTES_MAX):
-            return True
-        self.node.counters["dropped.congested"] += 1
-        return False
+        mesh_socket = self._ipv6_socket if is_ipv6(datagram.address) else self._socket
+        if mesh_socket and not mesh_socket.send_datagram(datagram.payload, datagram.address):
+            self.node.counters["dropped.congested"] += 1
 
     def _schedule_timer(self) -> None:
+        if self._is_closed:
+            return
         deadline = min(self.node.get_next_deadline(), self._get_monotonic_time() + STEP_CHECK_INTERVAL_S)
         if self._timer is not None:
             if self._timer_deadline <= deadline:
@@ -261,10 +241,8 @@ async def open_endpoint(
             node.paths.restore_addresses(addresses)
     del roster  # This frame would keep the first version mapped after its replacement.
     udp_socket = _bind_socket(address)
-    transport, endpoint = await asyncio.get_running_loop().create_datagram_endpoint(
-        lambda: MeshEndpoint(node, udp_socket, environment, handle_effects), sock=udp_socket
-    )
-    bound_address = transport.get_extra_info("sockname")
+    endpoint = MeshEndpoint(node, udp_socket, environment, handle_effects)
+    bound_address = udp_socket.getsockname()
     has_ipv6_socket = bound_address[0] == "0.0.0.0" and endpoint.enable_ipv6(bound_address[1])
     jobs = [partial(maintain_addresses, node, config.peers_file, bound_address, has_ipv6_socket)]
     if is_gateway:
