@@ -1,5 +1,7 @@
 """The modelled uplink follows acknowledgements, and refinements leave it free for what is urgent."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -71,3 +73,32 @@ def test_acknowledgements_delay_the_timeout_of_a_request():
         payload = wire.encode_datagram(link_key, wire.Header(impostor.member, counter, True), Ping())
         cluster.hosts[member].receive_datagram(payload, build_address(impostor.member))
     assert cluster.get_node(member)._channel.get_departure_time() > cluster.network.now + 0.15
+
+
+def test_burst_of_versions_waits_in_the_process_and_only_the_last_one_leaves():
+    links = LinkSpec(loss=0, dropouts_per_hour=0, uplink_kbit_s=1000)
+    cluster = ScriptedCluster(quakes=(), node_count=100, links=links)
+    cluster.run_until(3)
+    sender, signers = cluster.committee[0], Signers(cluster)
+    receivers, first_alert = cluster.ordinary_nodes, signers.forge_alert()
+    alerts = [
+        replace(first_alert, version=signers.forge_alert(revision=index).version) for index in (1, 2, 3)
+    ]
+    datagrams = cluster.record_datagrams(sender)
+
+    def send_versions(node, now):
+        node._begin_input(now)
+        for alert, receiver in itertools.product(alerts, receivers):
+            certificate = sign_certificate(alert, cluster.roster.initial_epoch, None, cluster.plan.derive_key)
+            node._channel.send(receiver, Announcement(Role.MEMBER, certificate))
+        return node._finish_input()
+
+    cluster.hosts[sender].apply_input(send_versions)
+    cluster.run_for(2)
+    assert cluster.network.drop_counts[sender] == 0
+    for receiver in receivers:
+        [*_, last] = (
+            item for item in datagrams if (item.peer, item.message_type) == (receiver, "Announcement")
+        )
+        assert wire.decode_message(last.payload).certificate.alert == alerts[-1]
+    assert sum(item.message_type == "Announcement" for item in datagrams) < 2 * len(receivers)

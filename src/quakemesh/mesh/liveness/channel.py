@@ -5,6 +5,7 @@ from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field, replace
 
+from quakemesh.mesh.liveness.announcement_backlog import AnnouncementBacklog
 from quakemesh.mesh.liveness.connectivity import LinkMode
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.local_health import ATTEMPT_COUNT, ATTEMPT_INTERVAL_S
@@ -73,6 +74,7 @@ class Channel:
         self.policy = FailoverPolicy(member, detector)
         self._pending: dict[int, dict[Hashable, _Transmission]] = {}
         self._paths: OrderedDict[int, _Path] = OrderedDict()
+        self._backlog = AnnouncementBacklog(scheduler, links.uplink, self._release_announcement)
         self._scan_timer = scheduler.create_timer(self._scan_pending)
         # Two transmissions then remain for the other paths to a peer.
         links.get_path_timeout_s = lambda peer: (
@@ -99,26 +101,15 @@ class Channel:
         """Send `message` once, without acknowledgement."""
         if peer == self._member.node_index:
             self.loopback.append(message)
-        else:
-            message = self._stamp_message(message)
-            self._links.send_message(peer, message, needs_ack=False)
-            # A full uplink also leads to a relay, and copies of bulk traffic would keep it full.
-            if (
-                (path := self._paths.get(peer))
-                and path.relay is not None
-                and not self._links.is_heard_directly(peer)
-            ):
-                self._links.send_message(peer, message, needs_ack=False, via=path.relay)
+        elif not (isinstance(message, Announcement) and self._backlog.try_hold(peer, None, message)):
+            self._send_once(peer, message)
 
     def send_reliably(self, peer: int, key: Hashable, message: Message) -> None:
         """Retransmit `message` until it is acknowledged, times out, or another has the same `key`."""
         if peer == self._member.node_index:
             self.loopback.append(message)
-        elif pending := self._pending.setdefault(peer, {}).get(key):
-            # The newer message waits for the acknowledgement or the retransmission, which paces a slow peer.
-            pending.successor = message
-        else:
-            self._transmit(peer, key, message)
+        elif not (isinstance(message, Announcement) and self._backlog.try_hold(peer, key, message)):
+            self._start_transmission(peer, key, message)
 
     def broadcast(self, peers: Iterable[int], key: Hashable, message: Message) -> None:
         """Send reliably to all `peers`. Those that answer come first, in case this process fails midway."""
@@ -180,6 +171,27 @@ class Channel:
                 self._get_path(peer).relay = relay
         self.on_received(peer, outage_s)
         return None if isinstance(message, (Ack, Ping)) else (peer, message)
+
+    def _send_once(self, peer: int, message: Message) -> None:
+        message = self._stamp_message(message)
+        self._links.send_message(peer, message, needs_ack=False)
+        # A full uplink also leads to a relay, and copies of bulk traffic would keep it full.
+        path = self._paths.get(peer)
+        if path is not None and path.relay is not None and not self._links.is_heard_directly(peer):
+            self._links.send_message(peer, message, needs_ack=False, via=path.relay)
+
+    def _start_transmission(self, peer: int, key: Hashable, message: Message) -> None:
+        if pending := self._pending.setdefault(peer, {}).get(key):
+            # The newer message waits for the acknowledgement or the retransmission, which paces a slow peer.
+            pending.successor = message
+        else:
+            self._transmit(peer, key, message)
+
+    def _release_announcement(self, peer: int, key: Hashable | None, announcement: Announcement) -> None:
+        if key is None:
+            self._send_once(peer, announcement)
+        else:
+            self._start_transmission(peer, key, announcement)
 
     def _stamp_message(self, message: Message) -> Message:
         if not isinstance(message, Announcement):
@@ -249,7 +261,8 @@ class Channel:
         if attempt == 1 and isinstance(message, Announcement) and message.role is Role.MEMBER:
             # A member that can receive but not send is still warned.
             return False
-        return not self._detector.is_answering(peer)
+        # The first copy's answer probably waits behind the peer's own copies, and precedes the probe's.
+        return not self._detector.is_answering(peer) or (attempt > 1 and isinstance(message, Announcement))
 
     def _send_datagram(
         self,
@@ -273,6 +286,7 @@ class Channel:
             return
         message, sent_time = transmission.message, transmission.sent_time
         self.uplink.confirm_burst(transmission.burst)
+        self._backlog.schedule_release()
         path.peer_epoch, path.peer_lacks_majority = ack.epoch, ack.lacks_majority
         if self._links.received_via is None:
             path.has_left_relay |= path.relay is not None
