@@ -15,6 +15,7 @@ from quakemesh.mesh.dissemination.cell_distributor import CellDistributor
 from quakemesh.mesh.dissemination.district_distributor import DistrictDistributor
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol.messages import Role
+from quakemesh.protocol.topology import REPLICA_COUNT
 
 _CELL_BURST_S = 0.24  # 30 certificates at 1 Mbit/s
 
@@ -54,7 +55,12 @@ class Distributor(NodePart):
         # The districts of the evidence are shaken first; district 0 is the root of the tree.
         shaken = [roster.topology.get_district(pick.node_index) for pick in entry.alert.evidence]
         districts = [district for district in shaken if district is not None]
-        self._announce_to_districts([*districts, 0, own_district], entry)
+        # A city's members would otherwise spend half of their uplinks on five copies for each associator.
+        is_shared = not (entry.is_first_delivery or entry.is_emergency or self._member.is_network_small)
+        position = (
+            self._routes.get_committee_route().get_own_position() % REPLICA_COUNT if is_shared else None
+        )
+        self._announce_to_districts([*districts, 0, own_district], entry, position)
 
     def _distribute_from_district(self, entry: TableEntry, district: int) -> None:
         topology = self._member.roster.topology
