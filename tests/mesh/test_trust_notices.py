@@ -127,12 +127,25 @@ def test_node_that_can_only_receive_believes_only_its_replicas(sender_role, is_b
     impostor = Impostor(cluster, sender)
     cluster.run_until(FORGERY_S)
     alert = keys.forge_alert()
-    notice = build_notice(cluster, keys.members[:2], alert)
+    best_candidates = cluster.roster.topology.rank_associators(0)[:6]
+    notice = build_notice(cluster, [node for node in keys.members if node not in best_candidates][:2], alert)
     announcement = Announcement(Role.MEMBER, keys.forge_certificate(alert), notice=notice)
     for _ in range(20):
         impostor.send_message([node], announcement)
         cluster.run_for(0.25)
     assert bool(cluster.list_receipts(node)) == is_believed
+
+
+def test_node_that_can_only_receive_is_warned_after_its_replicas_have_failed():
+    node = ScriptedCluster(node_count=30).ordinary_nodes[-1]
+    anomalies = Anomalies(impairments=(Impairment(node, "no_outbound", FIRST_P_S - 1, FIRST_P_S + 8),))
+    cluster = ScriptedCluster(node_count=30, links=LOSSLESS_LINKS, anomalies=anomalies)
+    replicas = {*cluster.committee, *cluster.list_holders("aggregator"), *cluster.list_holders("associator")}
+    cluster.add_fault(KillFault(at_s=FIRST_P_S - 1), replicas)
+    cluster.start_sensors()
+    cluster.run_until_warned(cluster.gateways[0])
+    cluster.run_for(2)
+    assert cluster.get_warning_counts([node]) == {1}
 
 
 def test_keys_of_witnesses_warn_nobody_on_lossy_links_while_a_bare_majority_answers():

@@ -233,13 +233,16 @@ class EmergencyTrust(NodePart):
         unconfirmed = self._events.list_unconfirmed_entries(self._clock)
         entries = [entry for entry in unconfirmed if entry.is_from_replica]
         connectivity = self._detector.connectivity
-        if not entries:
-            return
-        self._review_timer.start(_EXCHANGE_INTERVAL_S)
-        if connectivity.is_receive_only:
-            # It can probe nobody, so it depends on the word of its replicas.
-            self._deliver_entries(entry for entry in entries if entry.is_vouched_by_replica)
-        else:
+        if entries or (unconfirmed and connectivity.is_isolated):
+            self._review_timer.start(_EXCHANGE_INTERVAL_S)
+        if unconfirmed and connectivity.is_receive_only:
+            # It can probe nobody, so it depends on its replicas, or on their first standbys.
+            self._deliver_entries(
+                entry
+                for entry in filter(self._may_trust, unconfirmed)
+                if entry.is_vouched_by_replica or self.notices.is_signed_by_best_candidates(entry.alert)
+            )
+        elif entries:
             self._check_usable_majority(entries)
 
     def _check_usable_majority(self, entries: list[TableEntry]) -> None:

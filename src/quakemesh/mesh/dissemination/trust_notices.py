@@ -81,6 +81,13 @@ class TrustNotices(NodePart):
     def is_vouched(self, alert: Alert) -> bool:
         return self.count_signers(alert) >= _REQUIRED_SIGNER_COUNT
 
+    def is_signed_by_best_candidates(self, alert: Alert) -> bool:
+        """Return whether two of this district's associators or first standbys trust `alert`."""
+        if not (records := self._find_records(alert)):
+            return False
+        is_distant = self._routes.get_own_route(Role.ASSOCIATOR).is_distant_candidate
+        return sum(not is_distant(signer) for signer in records) >= _REQUIRED_SIGNER_COUNT
+
     def is_probable_associator(self, peer: int) -> bool:
         """Return whether `peer` is a replica of this district, if one miss counts as a failure."""
         return bool(self._select_probable_replicas([peer]))
