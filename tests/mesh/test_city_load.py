@@ -1,9 +1,12 @@
 """The load of the upper roles does not grow with the city, and a dense network is warned on home links."""
 
+from collections import defaultdict
+
 import pytest
 from msgspec.structs import replace
 
 from quakemesh.mesh.dissemination import emergency_trust
+from quakemesh.protocol import wire
 from quakemesh.protocol.messages import Announcement, Heartbeat, Poll, Role
 from quakemesh.protocol.relay_assignment import RelayAssignment
 from quakemesh.protocol.topology import REPLICA_COUNT
@@ -101,6 +104,22 @@ def test_differing_digests_draw_a_bounded_number_of_inventories():
     previous_count = counters["sent.Inventory"]
     cluster.run_for(0.2)
     assert 0 < counters["sent.Inventory"] - previous_count <= 45 < len(impostors)
+
+
+def test_signers_of_a_large_network_share_the_copies_of_later_versions():
+    cluster, _ = build_district(NODE_COUNTS[0])
+    associators, datagrams = (
+        cluster.list_holders("associator"),
+        cluster.record_datagrams(cluster.committee[1]),
+    )
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 3)
+    receivers = defaultdict(set)
+    for item in datagrams:
+        if item.message_type == "Announcement" and item.peer in associators:
+            receivers[wire.decode_message(item.payload).certificate.alert.version].add(item.peer)
+    first_count, *later_counts = (len(receivers[version]) for version in sorted(receivers))
+    assert (first_count, set(later_counts)) == (REPLICA_COUNT, {1})
 
 
 def test_committee_and_associators_of_a_city_neither_relay_nor_hold_another_role():

@@ -101,12 +101,15 @@ def test_substitutes_count_only_after_the_receivers_own_timeouts(failed_count):
     assert warned >= nodes if failed_count == 2 else warned == set()
 
 
-def test_substitutes_stop_counting_after_the_associators_have_returned():
+@pytest.mark.parametrize("has_new_roster", [False, True])
+def test_substitutes_stop_counting_after_the_associators_have_returned(has_new_roster):
     cluster = ScriptedCluster(80, quakes=(), node_count=220, links=LOSSLESS_LINKS)
     ranking, keys = cluster.roster.topology.rank_associators(0), Signers(cluster)
     cluster.add_fault(KillFault(at_s=FORGERY_S, duration_s=4), ranking[:2])
     nodes = send_forgery(cluster, ranking[3:5], signers=ranking[3:5])
-    impostor = Impostor(cluster, ranking[3])
+    impostor, roster = Impostor(cluster, ranking[3]), cluster.build_next_roster()
+    for host in cluster.hosts if has_new_roster else ():
+        host.replace_roster(roster)
     cluster.run_until(45)
     alert = keys.forge_alert("second")
     notice = build_notice(cluster, ranking[3:5], alert)

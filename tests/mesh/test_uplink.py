@@ -91,6 +91,7 @@ def test_burst_of_versions_waits_in_the_process_and_only_the_last_one_leaves():
         for alert, receiver in itertools.product(alerts, receivers):
             certificate = sign_certificate(alert, cluster.roster.initial_epoch, None, cluster.plan.derive_key)
             node._channel.send(receiver, Announcement(Role.MEMBER, certificate))
+        node._channel.send(cluster.gateways[0], Announcement(Role.MEMBER, certificate))
         return node._finish_input()
 
     cluster.hosts[sender].apply_input(send_versions)
@@ -101,4 +102,5 @@ def test_burst_of_versions_waits_in_the_process_and_only_the_last_one_leaves():
             item for item in datagrams if (item.peer, item.message_type) == (receiver, "Announcement")
         )
         assert wire.decode_message(last.payload).certificate.alert == alerts[-1]
-    assert sum(item.message_type == "Announcement" for item in datagrams) < 2 * len(receivers)
+    peers = [item.peer for item in datagrams if item.message_type == "Announcement"]
+    assert peers.index(cluster.gateways[0]) < len(receivers) < len(peers) < 2 * len(receivers)

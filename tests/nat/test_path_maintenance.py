@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from quakemesh.mesh.transport import path_maintainer
 from quakemesh.mesh.transport.path_maintainer import MAINTENANCE_INTERVAL_S
 from quakemesh.protocol import wire
@@ -22,17 +24,26 @@ def test_homes_that_start_together_do_not_share_their_rounds():
     assert max(counts.values()) < counts.total() / 2
 
 
-def test_homes_whose_routers_restart_are_reachable_again_within_one_round():
+def count_warnings_after_router_restarts(lead_s):
     first_p_s = FIRST_P_S + 20
     homes = build_homes(ROUTER_KINDS, first_p_s)
     nodes = [node for node in homes.ordinary_nodes if ROUTER_KINDS[node] != "forwarded"][:12]
-    homes.schedule_call(first_p_s - MAINTENANCE_INTERVAL_S - 0.5, homes.change_addresses, nodes)
+    homes.schedule_call(first_p_s - lead_s, homes.change_addresses, nodes)
     homes.disable_sensors(nodes)
     homes.start_sensors(set(homes.nodes).difference(nodes))
     homes.run_until(first_p_s)
     homes.run_until_warned(homes.gateways[0])
     homes.run_for(2)
-    assert homes.get_warning_counts(nodes) == {1}
+    return homes.get_warning_counts(nodes)
+
+
+def test_homes_whose_routers_restart_are_reachable_again_within_one_round():
+    assert count_warnings_after_router_restarts(MAINTENANCE_INTERVAL_S + 0.5) == {1}
+
+
+@pytest.mark.xfail(reason="an idle home sends only every 4 s", raises=AssertionError, strict=True)
+def test_home_whose_router_has_just_restarted_is_warned_within_2_s():
+    assert count_warnings_after_router_restarts(0.0) == {1}
 
 
 def test_lookups_through_the_gateways_share_one_budget(monkeypatch):

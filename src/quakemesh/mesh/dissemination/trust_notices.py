@@ -66,7 +66,9 @@ class TrustNotices(NodePart):
         district_signers = defaultdict(list)
         for signer, record in self._find_records(alert).items():
             district = member.roster.topology.get_district(signer)
-            if district is not None and (record.is_direct or not member.has_upper_role):
+            if district is not None and (
+                record.is_direct if member.has_upper_role else district == member.district
+            ):
                 district_signers[district].append(signer)
         counts = (
             len(

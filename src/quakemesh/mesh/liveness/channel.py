@@ -74,7 +74,7 @@ class Channel:
         self.policy = FailoverPolicy(member, detector)
         self._pending: dict[int, dict[Hashable, _Transmission]] = {}
         self._paths: OrderedDict[int, _Path] = OrderedDict()
-        self._backlog = AnnouncementBacklog(scheduler, links.uplink, self._release_announcement)
+        self._backlog = AnnouncementBacklog(member, scheduler, links.uplink, self._release_announcement)
         self._scan_timer = scheduler.create_timer(self._scan_pending)
         # Two transmissions then remain for the other paths to a peer.
         links.get_path_timeout_s = lambda peer: (

@@ -63,9 +63,7 @@ class Routes:
 
     def recheck_associators(self) -> None:
         """A member believes the signatures of substitutes while it suspects the better candidates."""
-        district = self._member.district
-        if district is not None and (route := self._routes.get((Role.ASSOCIATOR, district))):
-            route.probe_better_suspects()
+        self.get_own_route(Role.ASSOCIATOR).probe_better_suspects()
 
     def handle_results(self) -> None:
         for route in self._routes.values():
