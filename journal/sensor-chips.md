@@ -63,3 +63,13 @@ Nine `quakemesh node` processes, with all four chips and set up by `sensor setup
 
 On two of those records, the first pick was within 30 ms of the original's on the ADXL355, within 0.15 s on the LSM6DS3, and 0.16 to 0.56 s late on the others. The test's first bound of 0.15 s for all
 was a wrong guess: their noise hides the start of these P waves. Each of eleven deliberate faults in the drivers made a test fail.
+
+## Comparison with Linux's drivers
+
+No mismatch was found in these, which were read and not run:
+
+| Chip | Source | Compared |
+|---|---|---|
+| ADXL345 | `adxl34x.c` at 03e369d9 | The ID, all register addresses, and the bits for measuring, range, resolution, FIFO mode and count |
+| MPU-6050 | `inv_mpu_iio.h` at 0154ec71 | Four IDs, the power, user control, FIFO count and data registers, and the values for filter, divider and range. The addresses 0x19, 0x1A, 0x1C and 0x23 were not compared. |
+| LSM6DS3 | `st_lsm6dsx_core.c` at 007f2ebb, `st_lsm6dsx_buffer.c` at 05909cd9 | Both IDs, rate, range and scale, block update, decimator, and the FIFO's mode, status and data registers. The overrun bit and the pattern register were not compared. |

@@ -11,3 +11,4 @@
 - **Then:** An OpenEEW message that followed a lost one was dated one packet early. Its `device_t`, plus the offset of the
   promptest message, is now a lower limit. [Shorter messages](short-openeew-message-after-a-loss.md) need more than that.
 - **Test:** `tests/node/sensors/test_irregular_streams.py`.
+- **Expected failure:** `test_lines_after_a_pause_have_their_true_times`. Its two cases give the node the same reads, and need different times, so no decoder can pass both.

@@ -23,3 +23,7 @@ is interrupted for its restart, and is not restarted once it has expired.
 **Test:** `tests/node/test_siren_sequences.py` drives four kinds of device, and `tests/node/test_siren.py` real processes.
 
 **Later:** One executor stops the opposite command. It kills `command` only if there is a `cancel_command`, which releases the relay. See [one warning state](../warning-state.md).
+
+**Still open:** A node that restarts without its history, or whose command ended while it was down, sounds again. Sounding and recording cannot be one step: recording first would lose the alarm at a kill between the two,
+and a node without its record has the inputs of one that missed the alert (`test_lost_record_leaves_the_same_inputs_as_a_missed_alert`). The expected failures are
+`test_command_that_ends_while_its_node_is_down_sounds_once`, which had come to assert the repeat, and `test_restart_without_the_history_does_not_sound_again`.

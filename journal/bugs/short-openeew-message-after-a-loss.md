@@ -30,3 +30,5 @@ upgrade would silence every device with the Watson or AWS firmware, to avoid an 
 
 **Test:** `test_short_message_in_whole_seconds_is_dated_after_a_fault`, which bounds the error after a lasting delay, and
 `test_check_requires_fractional_timestamps_by_default`.
+
+**Expected failure:** `test_openeew_message_in_whole_seconds_has_its_true_time_after_a_lasting_delay`.

@@ -209,11 +209,20 @@ async def test_backup_keeps_the_page_ready_while_the_first_gateway_restarts(page
       new MessageEvent(type, { data: JSON.stringify({ time: Date.now() / 1000, can_warn }) }))"""
     await page.clock.run_for(15_000)
     await page.evaluate(send_event, ["status", True])
+    await page.clock.run_for(9000)
     await page.evaluate(send_event, [event_type, False])
-    await page.clock.run_for(1000)
+    await page.clock.run_for(6000)
     assert (await page.evaluate("describeStreams()"))[0] == "ready"
-    await page.clock.run_for(13_000)
+    await page.clock.run_for(4000)
     assert (await page.evaluate("describeStreams()"))[0] != "ready"
+
+
+async def test_page_says_that_it_awaits_its_backup_after_the_first_gateway_has_closed(page, silent_streams):
+    await page.clock.run_for(2000)
+    await page.evaluate("sources[0].dispatchEvent(new Event('error'))")
+    for duration_ms, expected_status in [(12_000, "ready"), (2000, "checking"), (12_000, "connecting")]:
+        await page.clock.run_for(duration_ms)
+        assert (await page.evaluate("describeStreams()"))[0] == expected_status
 
 
 async def test_page_survives_the_loss_of_one_domain_after_another(page, network, open_domains):

@@ -66,6 +66,28 @@ def test_lines_that_waited_during_a_pause_are_not_dated_as_fresh(line_count, rea
     assert blocks[-1].start_time == pytest.approx(reads[-1][1])
 
 
+LACKS_A_TIME = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without exact times, a lasting delay looks like a loss"
+)
+
+
+@pytest.mark.parametrize("is_held_back", [False, pytest.param(True, marks=LACKS_A_TIME)])
+def test_lines_after_a_pause_have_their_true_times(is_held_back):
+    """The reads are the same, whether the script lost 70 s of samples or prints all later ones that late."""
+    reads = [(line, index / 100 + 70 * (index > 400)) for index, line in enumerate(LINES)]
+    expected_time = ONSET_TIME + (0 if is_held_back else 70)
+    assert pick_arrival_times(decode_reads(reads)) == pytest.approx([expected_time], abs=0.05)
+
+
+@LACKS_A_TIME
+def test_openeew_message_in_whole_seconds_has_its_true_time_after_a_lasting_delay():
+    decoder = OpenEewDecoder(OpenEewConfig("localhost", "a", sample_rate_hz=128))
+    for index in range(16):
+        message = {"device_id": "a", "device_t": index // 4, **{axis: [index] * 32 for axis in "xyz"}}
+        block = decoder.decode_block(json.dumps(message).encode(), index / 4 + 0.25 * (index >= 9))
+        assert block.start_time == pytest.approx((index - 1) / 4, abs=0.02)
+
+
 def test_openeew_messages_that_waited_during_a_pause_are_not_dated_as_fresh():
     decoder = OpenEewDecoder(OpenEewConfig("localhost", "a", sample_rate_hz=32))
     for second in range(1, 100):

@@ -16,6 +16,7 @@ export function selectStatus(streams, position, hasSound) {
   const isCurrent = (stream) => (streams[0].hasRecentEvent() ? stream.isWithinHeartbeatInterval() : !stream.isOverdue());
   const heartbeats = streams.filter((stream) => stream.heartbeat && isCurrent(stream)).map(({ heartbeat }) => heartbeat);
   const isDown = (stream) => stream.hasFailed || (stream.isOverdue() && !(streams[0].hasFailed && stream.isWithinHeartbeatInterval()));
+  if (heartbeats.length === 0 && streams[0].isAwaitingBackup()) return "checking";
   if (heartbeats.length === 0) return streams.every(isDown) ? "disconnected" : "connecting";
   if (heartbeats.every(({ shadow_mode }) => shadow_mode)) return "shadow_mode";
   const coverages = heartbeats.filter(({ can_warn, shadow_mode }) => can_warn && !shadow_mode).map(({ coverage }) => coverage);

@@ -87,6 +87,11 @@ export class GatewayStream {
     return getLocalTime() - this.#receivedTime <= STATUS_TIMEOUT_S;
   }
 
+  /** Whether only the backup's next heartbeat is missing, which its gateway sends early once it has noticed this stream's loss. */
+  isAwaitingBackup() {
+    return this.hasFailed && this.#isSiblingDelivering && getLocalTime() - this.#receivedTime <= SILENCE_TIMEOUT_S;
+  }
+
   /** The network's time minus the local time, or null unless a gateway that can warn has told it. */
   get clockOffsetS() {
     return this.heartbeat?.can_warn ? this.#reference.clockOffsetS : null;
@@ -156,7 +161,11 @@ export class GatewayStream {
     this.#addListener("alert", (values) => this.#handleLiveAlert(unpackAlert(values)));
     this.#addListener("expired", (values) => this.#passAlert(unpackAlert(values), null, this.#reference.clockOffsetS));
     this.#addListener("explanation", ({ explanation }) => this.#handlers.onExplanation(explanation));
-    source.addEventListener("error", () => this.scheduleReconnect(true));
+    source.addEventListener("error", () => {
+      // A gateway's close is a packet too. A link that fails silently makes the stream overdue first.
+      if (this.heartbeat && !this.isOverdue()) this.#receivedTime = getLocalTime();
+      this.scheduleReconnect(true);
+    });
   }
 
   /** Keep the connection until `gateway` has answered and is no worse. Otherwise call `onFailure`. */

@@ -9,6 +9,7 @@ import { isCancelled, isPlaceAlarmed } from "./warnings.js";
 const STATUS_SYMBOLS = {
   ready: "✓",
   connecting: "…",
+  checking: "…",
   no_sound: "!",
   no_location: "!",
   outside_coverage: "!",
