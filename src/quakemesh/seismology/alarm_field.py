@@ -258,16 +258,19 @@ class ShakingField:
         sites, peaks = np.flatnonzero(is_lasting), []
         for peak in self.find_patches(now, now - PICK_AGE_S_MAX, area, count_max, is_lasting):
             nearest = sites[self._compute_distances_km(peak)[sites].argsort()[:QUORUM_SITE_COUNT]]
-            strong_time = float(compute_median(self._records.strong_times[nearest]))
-            peaks.append(replace(peak, is_strong=True, strong_delay_s=strong_time - peak.arrival_time))
+            if self._is_felt_around(nearest, now):
+                strong_time = float(compute_median(self._records.strong_times[nearest]))
+                peaks.append(replace(peak, is_strong=True, strong_delay_s=strong_time - peak.arrival_time))
         return peaks
 
     def has_lasting_shaking(self, peak: ShakingPeak, now: float) -> bool:
         """Return whether half of the picking sites of `peak` have lasting shaking of intensity 4.5."""
         sites = np.flatnonzero(self._compute_distances_km(peak) <= peak.radius_km + _RADIUS_MARGIN_KM)
         sites = sites[now - self._arrival_times[sites] < PICK_AGE_S_MAX]
-        lasting_count = int(np.count_nonzero(self._records.find_lasting_sites()[sites]))
-        return lasting_count >= max(QUORUM_SITE_COUNT, len(sites) / 2)
+        lasting_sites = sites[self._records.find_lasting_sites()[sites]]
+        return len(lasting_sites) >= max(QUORUM_SITE_COUNT, len(sites) / 2) and self._is_felt_around(
+            lasting_sites, now
+        )
 
     def find_live_sites(self) -> BoolArray:
         is_working = self._is_node_live | self._is_node_late
@@ -330,6 +333,14 @@ class ShakingField:
         east_km, north_km = self._projection.to_km(peak.latitude, peak.longitude)
         distances_km: FloatArray = np.abs(self._points - complex(float(east_km), float(north_km)))
         return distances_km
+
+    def _is_felt_around(self, sites: IndexArray, now: float) -> bool:
+        """A machine can shake `sites` as long and as slowly as a quake does, but no others."""
+        center = complex(
+            *(float(compute_median(axis)) for axis in (self._points[sites].real, self._points[sites].imag))
+        )
+        # A distant quake's P wave may be the only onset on firm ground.
+        return self._patches.is_felt_around(center, now - 2 * PICK_AGE_S_MAX, self.find_live_sites())
 
     def _start_pick(self, site: int, observation: Observation) -> None:
         self._arrival_times[site] = observation.arrival_time

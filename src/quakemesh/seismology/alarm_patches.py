@@ -11,7 +11,7 @@ import numpy as np
 from quakemesh.seismology.alarm_area import CENTER_STEP_DEGREES, AlarmArea, compute_area_intensity
 from quakemesh.seismology.alarm_score import ALARM_INTENSITY, PATCH_AMPLITUDE_M_S2, STRONG_AMPLITUDE_M_S2
 from quakemesh.seismology.geometry import LocalProjection, compute_distance_km
-from quakemesh.seismology.quorum import QUORUM_DISTANCE_KM_MAX, QUORUM_SITE_COUNT
+from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_DISTANCE_KM_MAX, QUORUM_SITE_COUNT
 from quakemesh.seismology.types import BoolArray, IndexArray, Observation, ShakingPeak
 
 # Intensity III.
@@ -52,6 +52,14 @@ class PatchFinder:
 
     def has_strong_sites(self, start_time: float) -> bool:
         return bool(np.count_nonzero(self._strong_times >= start_time) >= QUORUM_SITE_COUNT)
+
+    def is_felt_around(self, center: complex, start_time: float, is_live: BoolArray) -> bool:
+        """Return whether half of the nearest live sites beyond the reach of noise at `center` feel it."""
+        distances_km = np.abs(self._points - center)
+        is_outside = (distances_km > 2 * FOOTPRINT_RADIUS_KM) & (distances_km <= QUORUM_DISTANCE_KM_MAX)
+        sites = np.flatnonzero(is_outside & is_live[:-1])
+        sites = sites[distances_km[sites].argsort()[:_NEIGHBOR_COUNT]]
+        return 2 * int(np.count_nonzero(self._felt_times[sites] >= start_time)) >= len(sites)
 
     def find_patches(
         self,
