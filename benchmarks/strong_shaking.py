@@ -1,6 +1,6 @@
 """Checks in virtual time that strong shaking always alarms, in sequences that confuse event identity.
 
-The family `faults` has the schedules of virtual_campaign.py.
+It exits 1 if any verdict fails. The family `faults` has the schedules of virtual_campaign.py.
 """
 
 import os
@@ -25,10 +25,12 @@ def run_trial(node_count: int | None, trial: tuple[int, str]) -> tuple[Verdict, 
     cluster = build_random_cluster(seed)[0] if is_random else build_shaking_cluster(family, seed, node_count)
     result = cluster.run_scenario()
     verdict = result.verdicts["strong_shaking"]
-    if not verdict.passed:
-        print(
-            f"{family} {seed}: {verdict.violation_counts}: {verdict.violations[0].message}", file=sys.stderr
-        )
+    for name, item in result.verdicts.items():
+        if not item.passed:
+            print(
+                f"{family} {seed}: {name} {item.violation_counts}: {item.violations[0].message}",
+                file=sys.stderr,
+            )
     return verdict, {item.kind for item in result.violations} - verdict.violation_counts.keys()
 
 
@@ -45,6 +47,7 @@ def main(
         outcomes = dict(zip(trials, pool.map(partial(run_trial, nodes), trials), strict=True))
     print("| Family | Runs | Alarms judged | Absent | Late | Failed seeds | Runs with other violations |")
     print("|---|--:|--:|--:|--:|---|---|")
+    failed_trials = {trial for trial, (verdict, kinds) in outcomes.items() if kinds or not verdict.passed}
     for family in families:
         verdicts = {seed: outcomes[seed, family][0] for seed in seeds}
         counts = sum((Counter(item.violation_counts) for item in verdicts.values()), Counter[str]())
@@ -52,7 +55,7 @@ def main(
         print(
             f"| {family} | {len(seeds)} | {sum(item.checked_count for item in verdicts.values())} "
             f"| {counts['unalarmed_receiver']} | {counts['slow_alarm'] + counts['late_alarm']} "
-            f"| {' '.join(str(seed) for seed, item in verdicts.items() if not item.passed)} "
+            f"| {' '.join(str(seed) for seed in seeds if (seed, family) in failed_trials)} "
             f"| {', '.join(f'{kind} {count}' for kind, count in sorted(other_counts.items()))} |"
         )
-    sys.exit(not all(verdict.passed for verdict, _ in outcomes.values()))
+    sys.exit(bool(failed_trials))

@@ -16,6 +16,7 @@ class Stream(IntEnum):
     HOUSEHOLD = auto()
     SENSOR = auto()
     MOUNTING = auto()
+    ADDED_NOISE = auto()
 
 
 def create_rng(seed: int, stream: Stream, *keys: int) -> np.random.Generator:

@@ -127,10 +127,13 @@ class VirtualCluster:
         for output in outputs:
             self.network.schedule_call(output.emitted_s, partial(self._report_output, node_index, output))
 
+    def compute_picker_outputs(self, node_index: int) -> list[PickerOutput]:
+        return compute_picker_outputs(self.plan, node_index)
+
     def run_scenario(self) -> CheckResult:
         self.history.quakes = add_true_shaking(self.plan.world, self.history.quakes)
         for node_index in range(self.plan.node_count):
-            self.schedule_picker_outputs(node_index, compute_picker_outputs(self.plan, node_index))
+            self.schedule_picker_outputs(node_index, self.compute_picker_outputs(node_index))
         return self.run_to_convergence()
 
     def run_to_convergence(self) -> CheckResult:

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from quakemesh.seismology.picking.picker import Picker
 from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock, Trigger
 from quakemesh.simulation.plan import Plan
+from quakemesh.simulation.random_streams import Stream, create_rng
 from quakemesh.simulation.true_shaking import compute_true_shaking
 
 PICKER_WARM_UP_S = 0.5
@@ -23,8 +24,13 @@ class PickerOutput(NamedTuple):
     value: Trigger | AmplitudeUpdate
 
 
-def compute_picker_outputs(plan: Plan, node_index: int, shaking_s: float = _SHAKING_S) -> list[PickerOutput]:
-    """To save time, a scenario with quakes is sampled only around them."""
+def compute_picker_outputs(
+    plan: Plan, node_index: int, shaking_s: float = _SHAKING_S, added_noise_m_s2: float = 0.0
+) -> list[PickerOutput]:
+    """To save time, a scenario with quakes is sampled only around them.
+
+    `added_noise_m_s2` is the RMS of a cheaper chip. Unlike the city's sensor grades, it scales no burst.
+    """
     arrivals_s = [quake.p_arrival_times[node_index] for quake in plan.world.true_quakes]
     start_s = max(0.0, min(arrivals_s, default=0.0) - _LEAD_S)
     end_s = min(plan.scenario.duration_s, max(arrivals_s, default=plan.scenario.duration_s) + shaking_s)
@@ -32,11 +38,15 @@ def compute_picker_outputs(plan: Plan, node_index: int, shaking_s: float = _SHAK
     for arrival_s, shaking in zip(arrivals_s, compute_true_shaking(plan.world), strict=True):
         delay_s = shaking.strong_delays_s.get(node_index, shaking.alarm_delays_s.get(node_index, 0.0))
         end_s = min(plan.scenario.duration_s, max(end_s, arrival_s + delay_s + _STRONG_SHAKING_S))
-    picker, outputs = Picker(), []
+    picker, outputs, rng = Picker(), [], create_rng(plan.settings.seed, Stream.ADDED_NOISE, node_index)
     for batch in plan.world.generate_blocks(node_index, start_s, _BATCH_S, lambda: ([], [])):
         if batch.start_time >= end_s:
             break
-        for sample_count, value in picker.iterate_outputs(batch):
+        block = batch
+        if added_noise_m_s2:
+            axes = rng.normal([batch.east, batch.north, batch.vertical], added_noise_m_s2)
+            block = SampleBlock(batch.start_time, batch.sample_rate_hz, *axes.tolist())
+        for sample_count, value in picker.iterate_outputs(block):
             if (emitted_s := _compute_block_end_s(batch, sample_count)) <= end_s:
                 outputs.append(PickerOutput(emitted_s, value))
     return outputs
