@@ -44,8 +44,9 @@ Up to two of the 12 were the harness's fault: it cancelled the main shock where 
 - A lasting patch at up to 8 Hz, the limit for a neighborhood, started an event in 15 of about 12,000 noise cases, mostly thunder at 6.3 to 8 Hz. With 5.5 Hz none does, as before the change.
 - The first version needed only the patch's own neighborhood to feel it. A tester (a model) then shook 12 homes within 400 m at 4 Hz, as a construction site would, and all sirens sounded. Lasting shaking now needs sites beyond the reach
   of one noise source (`test_machine_raises_no_alert`), which also refuses a machine of over 0.6 m/s² that alarmed before.
+- At first only strong shaking continued a record. A tester (a model) showed that a quake which alarms at once, and takes over 30 s to become strong, then got a second ID. An event now also explains weak shaking that has not decayed since its waves.
 - A record continued for 15 s after its last strong report, whatever came in between. A cancelled M4.1 then owned the shaking that began 13 s after its S wave. A report of a weak coda now ends the record.
 - At first a cancelled event owned its later waves only if it had alarmed for them. A real quake that was cancelled in its first version then got a second ID from its S wave, which `tests/mesh/test_orders.py` showed.
 
-- **Cost:** shaking that becomes strong over 30 s after its own quake's alarm, and that the located source does not explain, sounds again under a second ID. Long shaking has 5 to 15% more versions. `ShakingPeak` has other fields.
+- **Cost:** shaking that decays, becomes strong over 30 s after its own quake's alarm, and that the located source does not explain, sounds again under a second ID. Long shaking has 5 to 15% more versions. `ShakingPeak` has other fields.
 - **Test:** `tests/mesh/test_shaking_after_events.py`. All but the case of thunder fail without the fix.

@@ -81,6 +81,23 @@ def test_shaking_that_continues_renews_its_alert_and_sounds_once():
     assert len(cluster.get_event_ids()) == 1
 
 
+def test_quake_that_becomes_strong_after_its_alarm_keeps_its_id():
+    cluster = ScriptedCluster(80.0, [LARGE_QUAKE], node_count=16, layout="district")
+    # The large quake's first 0.4 s raise the alarm. Its weak shaking then grows without a decay.
+    for node in cluster.nodes:
+        trigger, *updates = cluster.get_picker_outputs(node)
+        arrival_s, outputs = trigger.value.arrival_time, [trigger]
+        outputs += [item for item in updates if item.emitted_s < arrival_s + 0.4]
+        for duration_s in (1.0, 2.0, 3.0, 6.0, 12.0, 24.0):
+            update = AmplitudeUpdate(arrival_s, duration_s, 0.2, 0.2, 4.0, 1.0)
+            outputs.append(PickerOutput(arrival_s + duration_s, update))
+        cluster.schedule_picker_outputs(node, outputs)
+    schedule_slow_picks(cluster, FIRST_P_S + 36, 0.5)
+    cluster.run_until(FIRST_P_S + 40)
+    assert measure_alarmed_share(cluster) == 1
+    assert [time_s < FIRST_P_S + 5 for time_s in list_alarm_times_s(cluster)] == [True]
+
+
 def test_renewed_alert_serves_no_shaking_that_begins_after_its_alarm():
     cluster = build_cluster(LARGE_QUAKE)
     for delay_s in (14, 24, 34, 56):

@@ -152,7 +152,10 @@ class ShakingField:
         interval_s = arrival_time - arrival_times[site]
         if interval_s > SUSTAINED_DURATION_S:
             self._start_pick(site, observation)
-        if observation.peak_amplitude >= STRONG_AMPLITUDE_M_S2:
+        if (
+            observation.peak_amplitude >= STRONG_AMPLITUDE_M_S2
+            or observation.duration_s >= SUSTAINED_DURATION_S
+        ):
             self._records.add_amplitudes(site, observation, self.has_updates)
         if not interval_s >= -SUSTAINED_DURATION_S:
             return None
@@ -259,8 +262,7 @@ class ShakingField:
         for peak in self.find_patches(now, now - PICK_AGE_S_MAX, area, count_max, is_lasting):
             nearest = sites[self._compute_distances_km(peak)[sites].argsort()[:QUORUM_SITE_COUNT]]
             if self._is_felt_around(nearest, now):
-                strong_time = float(compute_median(self._records.strong_times[nearest]))
-                peaks.append(replace(peak, is_strong=True, strong_delay_s=strong_time - peak.arrival_time))
+                peaks.append(self._mark_strong(peak, nearest))
         return peaks
 
     def has_lasting_shaking(self, peak: ShakingPeak, now: float) -> bool:
@@ -374,8 +376,6 @@ class ShakingField:
         latitude, longitude = map(float, self._projection.to_degrees(center.real, center.imag))
         wave_sites = unite_indexes(sites[in_wave], deciding_sites)
         rank = max(min(len(deciding_sites), _HONEST_SITE_COUNT), math.ceil(len(wave_sites) / 2))
-        is_strong = self._has_strong_shaking(sites, sites[in_wave], center, is_live, now)
-        strong_times = records.strong_times[wave_sites[records.is_strong[wave_sites]]]
         peak = ShakingPeak(
             round(latitude, 3),
             round(longitude, 3),
@@ -383,10 +383,17 @@ class ShakingField:
             level,
             np.sort(np.maximum(self._sites.peak[wave_sites], records.peaks[wave_sites])).item(-rank),
             arrival_time,
-            is_strong,
-            float(compute_median(strong_times)) - arrival_time if is_strong else 0.0,
         )
+        if self._has_strong_shaking(sites, sites[in_wave], center, is_live, now):
+            peak = self._mark_strong(peak, wave_sites[records.is_strong[wave_sites]])
         return peak, center
+
+    def _mark_strong(self, peak: ShakingPeak, sites: IndexArray) -> ShakingPeak:
+        start_s, strong_s = (
+            float(compute_median(times[sites])) - peak.arrival_time
+            for times in (self._records.start_times, self._records.strong_times)
+        )
+        return replace(peak, is_strong=True, lead_s=max(0.0, -start_s), strong_delay_s=strong_s)
 
     def _has_strong_shaking(
         self, sites: IndexArray, wave_sites: IndexArray, center: complex, is_live: BoolArray, now: float

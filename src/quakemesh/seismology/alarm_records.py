@@ -21,10 +21,11 @@ _LASTING_DURATION_S = 2.0
 _REPORT_INTERVAL_S_MAX = 15.0
 # The noise of an ADXL345 alone has peaks of 0.13 m/s².
 _QUIET_AMPLITUDE_M_S2 = 0.2
+_STEADY_RATIO = 0.5
 
 
 class SiteRecords:
-    """A pick without an onset continues the record of its site if that is still shaking strongly."""
+    """A pick without an onset continues the record of its site unless its shaking has decayed."""
 
     def __init__(self, site_count: int) -> None:
         self.start_times = np.full(site_count, -math.inf)
@@ -34,7 +35,7 @@ class SiteRecords:
         self.peaks = np.zeros(site_count)
         """It is 0 below `STRONG_AMPLITUDE_M_S2`."""
         self.is_strong = np.zeros(site_count, np.bool_)
-        self._last_strong_times = np.full(site_count, -math.inf)
+        self._shaken_times = np.full(site_count, -math.inf)
         self._lasting_frequencies_hz = np.full(site_count, math.inf)
 
     def find_lasting_sites(self, frequency_hz_max: float = _QUAKE_FREQUENCY_HZ_MAX) -> BoolArray:
@@ -42,9 +43,9 @@ class SiteRecords:
         return (self._lasting_frequencies_hz <= frequency_hz_max) & (self.peaks >= PATCH_AMPLITUDE_M_S2)
 
     def add_pick(self, site: int, observation: Observation) -> None:
-        interval_s = observation.arrival_time - self._last_strong_times.item(site)
+        interval_s = observation.arrival_time - self._shaken_times.item(site)
         if observation.has_onset or abs(interval_s) > _REPORT_INTERVAL_S_MAX:
-            self.start_times[site], self._last_strong_times[site] = observation.arrival_time, -math.inf
+            self.start_times[site], self._shaken_times[site] = observation.arrival_time, -math.inf
             if self.peaks.item(site):
                 self.strong_times[site] = math.inf
                 self.peaks[site], self.is_strong[site], self._lasting_frequencies_hz[site] = (
@@ -54,18 +55,25 @@ class SiteRecords:
                 )
 
     def add_amplitudes(self, site: int, observation: Observation, has_updates: bool) -> None:
-        """`observation` has reached `STRONG_AMPLITUDE_M_S2`. Only a site's first pick reports the decay."""
-        duration_s, frequency_hz = observation.duration_s, observation.frequency_hz
+        """`observation` may be of an earlier record, since only a site's first pick reports the decay."""
+        duration_s, frequency_hz, peak = (
+            observation.duration_s,
+            observation.frequency_hz,
+            observation.peak_amplitude,
+        )
         time = observation.arrival_time + duration_s
-        recent_peak = observation.recent_amplitude if duration_s else observation.peak_amplitude
-        if time >= self._last_strong_times.item(site):
-            if recent_peak < max(_QUIET_AMPLITUDE_M_S2, CODA_RATIO * observation.peak_amplitude):
-                self._last_strong_times[site] = -math.inf
-            elif recent_peak >= STRONG_AMPLITUDE_M_S2:
-                self._last_strong_times[site] = time
+        recent_peak = observation.recent_amplitude if duration_s else peak
+        if time >= self._shaken_times.item(site):
+            is_steady = recent_peak >= _STEADY_RATIO * peak
+            if not is_steady and recent_peak < max(_QUIET_AMPLITUDE_M_S2, CODA_RATIO * peak):
+                self._shaken_times[site] = -math.inf
+            elif is_steady or recent_peak >= STRONG_AMPLITUDE_M_S2:
+                self._shaken_times[site] = time
+        if peak < STRONG_AMPLITUDE_M_S2:
+            return
         if observation.arrival_time < self.start_times.item(site) - SUSTAINED_DURATION_S:
             return
-        peak = self.peaks[site] = max(self.peaks.item(site), observation.peak_amplitude)
+        peak = self.peaks[site] = max(self.peaks.item(site), peak)
         if time < self.strong_times.item(site):
             self.strong_times[site] = time
         is_lasting = duration_s >= _LASTING_DURATION_S and recent_peak >= STRONG_AMPLITUDE_M_S2

@@ -135,7 +135,8 @@ class ShakingPeak(msgspec.Struct, frozen=True, array_like=True):
 
     `arrival_time` is the median of their picks. `is_strong` means that the measured shaking is at the alarm's
     level, at more sites than noise or stolen keys explain, and so proves a quake without the detector. It
-    has been strong since `strong_delay_s` after `arrival_time`, which is negative if it preceded those picks.
+    has lasted without a decay since `lead_s` before `arrival_time`, and been strong since `strong_delay_s`
+    after that time.
 
     The alarm of `finished_event_id` had ended by then, so it and all earlier events cannot sound for it.
     """
@@ -147,6 +148,7 @@ class ShakingPeak(msgspec.Struct, frozen=True, array_like=True):
     peak_amplitude: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
     arrival_time: Annotated[float, msgspec.Meta(ge=0, le=2**37)]
     is_strong: bool = False
+    lead_s: Annotated[float, msgspec.Meta(ge=0, le=2**37)] = 0.0
     strong_delay_s: Annotated[float, msgspec.Meta(ge=-(2**37), le=2**37)] = 0.0
     finished_event_id: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-z]{0,16}\Z")] = ""
 
@@ -156,7 +158,7 @@ class ShakingPeak(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def first_time(self) -> float:
-        return min(self.arrival_time, self.strong_time)
+        return self.arrival_time - self.lead_s
 
     @property
     def last_time(self) -> float:

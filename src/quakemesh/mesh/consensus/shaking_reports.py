@@ -106,6 +106,7 @@ def _corroborate_peaks(reports: Sequence[ShakingReport]) -> Iterator[ShakingPeak
                 peak_amplitude=min(peak.peak_amplitude, other.peak_amplitude),
                 arrival_time=arrival_time,
                 is_strong=peak.is_strong and other.is_strong,
+                lead_s=arrival_time - min(peak.first_time, other.first_time),
                 strong_delay_s=min(peak.strong_time, other.strong_time) - arrival_time,
                 finished_event_id=min(peak.finished_event_id, other.finished_event_id),
             )
