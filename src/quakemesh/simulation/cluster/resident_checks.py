@@ -31,7 +31,7 @@ def check_group_warnings(
         if (quake := alarms.quake).expect_alert:
             find_deadline = functools.partial(find_warning_deadline, truth, quake)
             deadline = _find_first_deadline(truth, quake, _list_routes(plan, group), find_deadline)
-            if deadline <= truth.history.end_time:
+            if deadline < math.inf:
                 delays_s = alarms.warning_times[rows] - deadline
                 _add_violations(verdict, _WARNING_KINDS, delays_s, plan.member_ids[group], quake)
 
