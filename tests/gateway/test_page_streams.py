@@ -220,7 +220,7 @@ async def test_backup_keeps_the_page_ready_while_the_first_gateway_restarts(page
 async def test_page_says_that_it_awaits_its_backup_after_the_first_gateway_has_closed(page, silent_streams):
     await page.clock.run_for(2000)
     await page.evaluate("sources[0].dispatchEvent(new Event('error'))")
-    for duration_ms, expected_status in [(12_000, "ready"), (2000, "checking"), (12_000, "connecting")]:
+    for duration_ms, expected_status in [(12_000, "ready"), (15_000, "checking"), (5000, "disconnected")]:
         await page.clock.run_for(duration_ms)
         assert (await page.evaluate("describeStreams()"))[0] == expected_status
 

@@ -42,6 +42,7 @@ export class GatewayStream {
   #eventTime = 0;
   /** Unlike `#eventTime`, an attempt to connect does not set it. */
   #receivedTime = -Infinity;
+  #wasClosedByGateway = false;
   /** The local `time` of a recent heartbeat, and its `clockOffsetS`, which any delay has lowered. */
   #reference = null;
   #choice;
@@ -87,9 +88,9 @@ export class GatewayStream {
     return getLocalTime() - this.#receivedTime <= STATUS_TIMEOUT_S;
   }
 
-  /** Whether only the backup's next heartbeat is missing, which its gateway sends early once it has noticed this stream's loss. */
+  /** Whether the gateway has closed this stream, and the backup's next heartbeat is not due yet. */
   isAwaitingBackup() {
-    return this.hasFailed && this.#isSiblingDelivering && getLocalTime() - this.#receivedTime <= SILENCE_TIMEOUT_S;
+    return this.#wasClosedByGateway && this.#isSiblingDelivering;
   }
 
   /** The network's time minus the local time, or null unless a gateway that can warn has told it. */
@@ -163,7 +164,7 @@ export class GatewayStream {
     this.#addListener("explanation", ({ explanation }) => this.#handlers.onExplanation(explanation));
     source.addEventListener("error", () => {
       // A gateway's close is a packet too. A link that fails silently makes the stream overdue first.
-      if (this.heartbeat && !this.isOverdue()) this.#receivedTime = getLocalTime();
+      if (this.heartbeat && !this.isOverdue()) [this.#receivedTime, this.#wasClosedByGateway] = [getLocalTime(), true];
       this.scheduleReconnect(true);
     });
   }
@@ -271,7 +272,7 @@ export class GatewayStream {
     this.heartbeat = heartbeat;
     const isUnchanged = previous && previous.can_warn === heartbeat.can_warn && previous.drain_s === heartbeat.drain_s;
     if (!isUnchanged) this.#scheduleMaintenance();
-    this.hasFailed = false;
+    this.hasFailed = this.#wasClosedByGateway = false;
     this.#choice.failureCounts[this.#index] = 0;
     this.#retryDelayMs = RETRY_DELAY_MS_MIN;
     this.#handlers.onStatus();
