@@ -9,5 +9,7 @@
 - **Tried:** An isolated node probes its last peers in turn with random ones. By itself it still missed 4 of 24, and with the fix it gained nothing.
 - **Not reproduced:** Associators do not yet know of cells that failed within the last minute. With the 1,700 nodes killed 3 s before the quake, all 6 runs
   still alerted within 1.13 s of the first P wave. Before the fix, about 1 quake in 8 was missed, so 6 runs do not rule that out.
+- **Later fix for that:** four sites beyond one footprint that shake at `strong_shaking_m_s2` for half a second now make the associator check liveness, even if they are too few for a search. The test is
+  `test_few_strong_picks_among_many_silent_sites_ask_for_liveness`. Weaker picks still wait for the periodic search.
 - **Cost:** One search for each failed cell and associator. A standby associator probes the aggregators that do not address it once a minute.
 - **Test:** `tests/mesh/test_mostly_offline.py`.

@@ -92,6 +92,17 @@ def test_fragment_confirms_once_the_unreachable_nodes_are_known():
     assert len(detector.evaluate(ORIGIN_TIME + 6.3).detections) == 1
 
 
+@pytest.mark.parametrize(
+    ("recent_amplitude", "expected"), [(0.2, True), (0.01, False)], ids=["quake", "doors"]
+)
+def test_few_strong_picks_among_many_silent_sites_ask_for_liveness(recent_amplitude, expected):
+    stations = draw_stations(1700, side_km=8)
+    detector, observations = Detector(stations, np.arange(1700)), observe_wave(stations, amplitude=0.2)
+    for observation in observations[::340]:
+        detector.add_observation(replace(observation, duration_s=0.5, recent_amplitude=recent_amplitude))
+    assert detector.evaluate(observations[-1].arrival_time + 0.6).needs_poll == expected
+
+
 @pytest.mark.parametrize(("sites", "expected_count"), [([0, 1, 2, 2], 1), ([0, 0, 2, 2], 0)])
 def test_four_nodes_need_three_sites(sites, expected_count):
     stations = build_stations(np.array([(0, 0), (5, 0), (0, 5)])[sites], sites)

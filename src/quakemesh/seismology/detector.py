@@ -12,8 +12,9 @@ from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.association.quake_search import QuakeSearch, Refusal
 from quakemesh.seismology.association.site_map import SiteMap
 from quakemesh.seismology.classification.decision_rule import Verdict
+from quakemesh.seismology.classification.shaking import sample_shaking
 from quakemesh.seismology.geometry import compute_median
-from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT, fits_one_footprint
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
 from quakemesh.seismology.tracking.tracker import Tracker
 from quakemesh.seismology.types import (
@@ -186,8 +187,24 @@ class Detector:
             refusal.verdict is not Verdict.BACKGROUND and now - item.solution.onset_time > _STORM_DURATION_S
             for item in detections
         )
-        needs_poll |= self._tracker.needs_poll
+        needs_poll = (
+            needs_poll or self._tracker.needs_poll or (not detections and self._has_strong_quorum(now))
+        )
         return Evaluation(detections, needs_poll, None if next_time == math.inf else next_time, rejection)
+
+    def _has_strong_quorum(self, now: float) -> bool:
+        """Return whether a quorum of sites shakes strongly, however few of the supposedly live ones that is.
+
+        After the failure of most cells, the picks of the others are too few for any search to refuse them.
+        """
+        picks, amplitude_min = self._picks, self._search.settings.strong_shaking_m_s2
+        is_strong = (picks.onset_peaks >= amplitude_min) & (picks.times > now - _FOCUS_SPACING_S)
+        rows = np.flatnonzero(is_strong & (picks.claims == UNCLAIMED))
+        return (
+            len(rows) >= QUORUM_NODE_COUNT
+            and sample_shaking(picks, rows, now).compute_sustained_amplitude() >= amplitude_min
+            and not fits_one_footprint(*self._sites.positions[:2, picks.sites[rows]])
+        )
 
     def _review_shaken_sites(self, now: float) -> float:
         """Search again at the onset of shaking that has become strong, and return when that is next due.
