@@ -122,3 +122,9 @@ The recall on real picks files is [repaired](../separation-score.md#real-swarms)
 
 **Not measured again:** takeovers, the sides of partitions, random picks of ten keys, a noisy backlog in the review, go-live's deep quakes, and the splitting of bursts, whose decision weights have not changed.
 Late and needless alarms are in the journal of the alarm.
+
+## A floor on the threshold for appliances
+
+At 30 nodes, 47 of 1,600 returns of power from `detection.daily_sources` were confirmed, most as a diffuse wave of high frequency just above the late threshold of −2. A floor of 1 for waves with over 0.25 s of scatter and a median over 11 Hz
+covered 28 of those 47 decisions, and 4 of 305 decisions on quakes. On 600 new seeds it lowered the false alerts only from 19 to 14, because the same noise passes a moment later. It made 2 more of 187 real quakes late, and was not adopted.
+A limit on weak amplitudes instead of the scatter covered 53 of 130 real quakes. A flag for a recent boot was not tried: the generated nodes run throughout, so nothing could measure it.

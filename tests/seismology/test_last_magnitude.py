@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from benchmarks.quakes.cases import draw_network, generate_quake_case
 from quakemesh.replay.engine import ReceivedPick, Replay
@@ -30,7 +30,7 @@ def test_updates_from_the_coda_do_not_make_long_ruptures_seem_small():
 @pytest.mark.parametrize(
     ("earlier", "latest", "expected"),
     [
-        pytest.param((12.0, 2.0, 1.0), (24.0, 2.5, 0.1), (12.0, 2.5, 1.25), id="coda"),
+        pytest.param((12.0, 2.0, 1.0), (24.0, 2.5, 0.1), (12.0 * 2**0.25, 2.5, 1.25 * 0.08**0.25), id="coda"),
         pytest.param((12.0, 2.0, 2.0), (24.0, 2.0, 1.0), (24.0, 2.0, 1.0), id="still strong"),
         pytest.param((3.0, 2.0, 2.0), (6.0, 2.0, 0.1), (6.0, 2.0, 0.1), id="short quake"),
         pytest.param((12.0, 2.0, 2.0), (6.0, 0.5, 0.05), (6.0, 0.5, 0.05), id="rest was another quake"),
@@ -39,7 +39,8 @@ def test_updates_from_the_coda_do_not_make_long_ruptures_seem_small():
 def test_only_a_long_record_ends_before_its_coda(earlier, latest, expected):
     records = StrongShakingRecords()
     records.add_records([build_record(*earlier), build_record(*latest)])
-    assert list(records.remove_codas([build_record(*latest)])) == [build_record(*expected)]
+    (record,) = records.remove_codas([build_record(*latest)])
+    assert astuple(record) == pytest.approx(astuple(build_record(*expected)))
 
 
 def detect_backlog(stations, picks, start_time):

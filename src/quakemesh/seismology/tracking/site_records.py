@@ -25,6 +25,9 @@ _P_DURATION_S_MAX = 1.0
 _S_PEAK_RATIO_MIN = 1.25
 _S_FREQUENCY_RATIO_MAX = 0.8
 _S_RECORD_SHARE_MIN = 0.33
+# The weight of an update in the coda against the one before it. At 0, real magnitudes are often too high.
+_CODA_WEIGHT = 0.25
+_CODA_SHARE_MIN = 0.04
 
 
 def is_decayed(record: Observation) -> bool:
@@ -109,7 +112,7 @@ class StrongShakingRecords:
                 self._records[record.node_index] = record
 
     def remove_codas(self, records: Sequence[Observation]) -> Sequence[Observation]:
-        """Return `records`, each with the duration and the decay that it had before its coda."""
+        """Return `records`, each with about the duration and the decay that it had before its coda."""
         return tuple(map(self._remove_coda, records)) if self._records else records
 
     def _remove_coda(self, record: Observation) -> Observation:
@@ -117,8 +120,13 @@ class StrongShakingRecords:
         # A record becomes shorter when a part of it turns out to be another quake.
         if earlier is None or earlier.duration_s >= record.duration_s or not _is_coda(record):
             return record
-        recent_amplitude = record.peak_amplitude * earlier.recent_amplitude / earlier.peak_amplitude
-        return replace(record, duration_s=earlier.duration_s, recent_amplitude=recent_amplitude)
+        share = earlier.recent_amplitude / earlier.peak_amplitude
+        coda_share = max(record.recent_amplitude / record.peak_amplitude, _CODA_SHARE_MIN)
+        return replace(
+            record,
+            duration_s=earlier.duration_s * (record.duration_s / earlier.duration_s) ** _CODA_WEIGHT,
+            recent_amplitude=record.peak_amplitude * share * (coda_share / share) ** _CODA_WEIGHT,
+        )
 
 
 class SiteRecords:
