@@ -164,6 +164,6 @@ threads and connections. Tests show the second mechanism. The fourth row also ha
 The last run stored all 1,027,271 picks, refused no request, and took at most 43.7 s from a pick's saving, nearly all of it in the slot. The workers used 0.7 to 0.8 cores together, and 1.3 to 1.7 in the storm. So each process has a twofold
 margin by its CPU time. A doubled load was not run.
 
-**An overloaded catalog does not degrade gently.** In the sixth row it had about 0.9 of the 1.5 cores that it needs. It reset 44,000 connections, and 672 picks were missing 45 s after the end. That is open.
+**An overloaded catalog does not degrade gently.** In the sixth row it had about 0.9 of the 1.5 cores that it needs. It reset 44,000 connections, and 672 picks were missing 45 s after the end. [It now refuses early](bugs/overloaded-catalog-collapses.md).
 
 **Cost:** anyone can replay a captured upload, and a worker now verifies its picks before the sender's rate limit applies. That is why it stops at 32.

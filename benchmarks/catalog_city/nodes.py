@@ -16,7 +16,7 @@ from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.health import ACTIVITY_ENTRY_COUNT_MAX, Activity, Health
 from quakemesh.protocol.picks import Pick
-from quakemesh.protocol.upload import INITIAL_RECEIPT, RECORD_COUNT_MAX, UPLOADS, LivenessSnapshot
+from quakemesh.protocol.upload import INITIAL_RECEIPT, RECORD_COUNT_MAX, LivenessSnapshot, select_endpoint
 from quakemesh.protocol.upload_encryption import decrypt_response, encrypt_request, encrypt_response
 from quakemesh.protocol.upload_measurements import MeasuredPick
 
@@ -125,7 +125,7 @@ class Node:
     async def _send_upload(self, upload):
         if time.time() < self._online_time:
             raise ConnectionRefusedError
-        return await self._client.send_request(UPLOADS, self._node_index, upload)
+        return await self._client.send_request(select_endpoint(upload), self._node_index, upload)
 
     def _get_slot_delay_s(self):
         hold_s = max(0.0, self._hold_end_time - time.monotonic())

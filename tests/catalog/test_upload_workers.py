@@ -125,3 +125,27 @@ async def test_uploads_continue_while_a_killed_worker_is_replaced(network, caplo
     await wait_for_worker(caplog)
     monkeypatch.setattr(uploads, "answer_member", None)
     await network.upload_records(0)
+
+
+async def test_workers_that_are_behind_cost_a_refusal_unless_the_upload_has_a_certificate(
+    network, monkeypatch
+):
+    async def answer_and_fill_backlog(
+        workers, *arguments, answer=upload_workers.UploadWorkers._answer_request
+    ):
+        workers._backlog_count_max = 0
+        await answer(workers, *arguments)
+
+    monkeypatch.setattr(upload_workers.UploadWorkers, "_answer_request", answer_and_fill_backlog)
+    monkeypatch.setattr(upload_workers, "_BACKLOG_DELAY_S_MAX", TIMEOUT_S)
+    for _ in range(2):  # The worker's reader has already bound the original method for the first.
+        await network.upload_records(0)
+    with pytest.raises(OSError, match=r"503|reset|Broken pipe"):  # An unread body resets the connection.
+        await network.create_uploader(1).send_upload(Upload(Cursor(), None))
+    assert await network.fetch_ingest_count("upload", "overloaded") == 1
+    await network.create_uploader(1).send_upload(
+        Upload(Cursor(), None, (), (network.build_certificate("e1"),))
+    )
+    assert (await network.fetch_json("/v1/events/e1"))["event_id"] == "e1"
+    monkeypatch.setattr(upload_workers, "_BACKLOG_DELAY_S_MAX", 0.0)  # The workers now count as stalled.
+    await network.upload_records(2)

@@ -66,7 +66,7 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
         catalog = Catalog(config, roster_file.roster, database)
         catalog.keys = roster_file.reload_keys()
         uploads = UploadService(catalog)
-        workers = UploadWorkers(catalog, uploads.apply_worker_upload)
+        workers = UploadWorkers(catalog, uploads.apply_worker_upload, uploads.count_overload)
         upload_routes = [
             web.post(UPLOAD_PATH, uploads.post_upload),
         ]

@@ -2,13 +2,15 @@
 
 The main process passes each upload's socket to a worker, which returns the authenticated message and sends
 the answer. Rate limits, commits and metrics stay in the main process. It serves any connection that no
-worker takes, so a failed worker costs only time. See journal/catalog-scale.md.
+worker takes, so a failed worker costs only time. If the workers are only behind, it refuses uploads before
+any cryptography. See journal/catalog-scale.md.
 """
 
 import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import os
 import resource
 import socket
@@ -46,6 +48,11 @@ _VERIFIED_PICK_COUNT_MAX = 32
 """Anyone can replay an upload, so more picks are verified only after the sender's rate limit."""
 _HEAD_BYTES_MAX = 64 * 1024
 _REQUEST_LINE = f"POST {UPLOAD_PATH} ".encode()
+_REFUSAL = (
+    b"HTTP/1.1 503 Service Unavailable\r\nRetry-After: 8\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+)
+_NICENESS = 5
+"""Without spare cores, the maps, certificates and commits of the other processes go first."""
 _LENGTH = struct.Struct("<I")
 _MODULE_NAME = "quakemesh.catalog.upload_workers"
 
@@ -107,8 +114,14 @@ class UploadWorkers:
     """`apply_upload` raises `web.HTTPError` for a refusal, and gets None for an invalid upload."""
 
     def __init__(
-        self, catalog: Catalog, apply_upload: Callable[[int, Upload | None, bytes | None], Awaitable[Receipt]]
+        self,
+        catalog: Catalog,
+        apply_upload: Callable[[int, Upload | None, bytes | None], Awaitable[Receipt]],
+        on_refusal: Callable[[], None],
     ) -> None:
+        self._on_refusal = on_refusal
+        self._request_time = -math.inf
+        """When a worker last passed on an upload."""
         self._catalog = catalog
         self._apply_upload = apply_upload
         self._workers: list[_Pipe[_Request]] = []
@@ -119,14 +132,18 @@ class UploadWorkers:
         self._backlog_count_max = min(_BACKLOG_COUNT_MAX, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
 
     def hand_over(self, descriptor: int, head: bytes) -> bool:
-        """Return whether a worker will take the connection, whose first bytes are `head`."""
+        """Return whether the connection, whose first bytes are `head`, was refused or goes to a worker."""
         if not (self._workers and head.startswith(_REQUEST_LINE) and len(head) <= _HEAD_BYTES_MAX):
             return False
         now, backlog = time.monotonic(), self._backlog
         if len(backlog) >= self._backlog_count_max or (
             backlog and now > backlog[0][0] + _BACKLOG_DELAY_S_MAX
         ):
-            return False
+            if is_overloaded := now < self._request_time + _BACKLOG_DELAY_S_MAX:
+                with contextlib.suppress(OSError):
+                    os.write(descriptor, _REFUSAL)
+                self._on_refusal()
+            return is_overloaded
         try:
             if not backlog:
                 with contextlib.suppress(BlockingIOError):
@@ -192,9 +209,7 @@ class UploadWorkers:
             stream, child_stream = map(stack.enter_context, socket.socketpair())
             descriptors = [child_channel.fileno(), child_stream.fileno()]
             arguments = ("-P", "-m", _MODULE_NAME, *map(str, descriptors))
-            process = await asyncio.create_subprocess_exec(
-                sys.executable, *arguments, pass_fds=descriptors, start_new_session=True
-            )
+            process = await asyncio.create_subprocess_exec(sys.executable, *arguments, pass_fds=descriptors)
             stack.push_async_callback(_kill_process, process)
             child_stream.close()
             pipe = _Pipe[_Request](*await asyncio.open_connection(sock=stream.dup()), _Request)
@@ -208,6 +223,7 @@ class UploadWorkers:
                 tasks.create_task(self._answer_request(pipe, await pipe.read_message()))
 
     async def _answer_request(self, pipe: _Pipe[_Request], request: _Request) -> None:
+        self._request_time = time.monotonic()
         try:
             receipt = await self._apply_upload(request.node_index, request.upload, request.verified_key)
             answer = _Answer(request.request_id, 200, msgspec.msgpack.encode(receipt))
@@ -285,5 +301,8 @@ async def _serve_parent(channel: socket.socket, stream: socket.socket) -> None:
 
 
 if __name__ == "__main__":
+    # A session of its own would also avoid the terminal's signals, but Linux would then ignore its niceness.
+    os.setpgid(0, 0)
+    os.nice(_NICENESS)
     configure_collector()
     run_service(_serve_parent(*(socket.socket(fileno=int(argument)) for argument in sys.argv[1:])))

@@ -12,7 +12,7 @@ from quakemesh.http.client import send_request
 from quakemesh.member.environment import PostRequest
 from quakemesh.protocol.catalog_requests import Endpoint, RequestT, ResponseT
 from quakemesh.protocol.picks import reassign_pick
-from quakemesh.protocol.upload import UPLOADS, Receipt, Upload
+from quakemesh.protocol.upload import Receipt, Upload, select_endpoint
 from quakemesh.protocol.upload_encryption import decrypt_response, encrypt_request
 
 
@@ -44,6 +44,6 @@ class Uploader:
     async def send_upload(self, upload: Upload) -> Receipt:
         def sign_and_send() -> Receipt:
             picks = tuple(reassign_pick(self.key, self.node_index, pick) for pick in upload.picks)
-            return self.send_request(UPLOADS, replace(upload, picks=picks))
+            return self.send_request(select_endpoint(upload), replace(upload, picks=picks))
 
         return await run_in_daemon_thread(sign_and_send)

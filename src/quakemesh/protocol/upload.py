@@ -7,6 +7,7 @@ there. This one compare-and-swap handles lost receipts, replayed uploads, a node
 and a catalog restored from a backup, without a clock.
 """
 
+import dataclasses
 import struct
 from typing import Annotated
 
@@ -140,3 +141,10 @@ INITIAL_RECEIPT = Receipt(Cursor(), 0, 0)
 
 
 UPLOADS = Endpoint("upload", UPLOAD_PATH, Upload, Receipt, allows_revoked=True)
+URGENT_UPLOADS = dataclasses.replace(UPLOADS, path=f"{UPLOAD_PATH}?urgent")
+"""An overloaded catalog refuses other uploads before it decrypts them."""
+
+
+def select_endpoint(upload: Upload) -> Endpoint[Upload, Receipt]:
+    """A quake has no map until its certificate is stored."""
+    return URGENT_UPLOADS if upload.certificates else UPLOADS

@@ -109,6 +109,9 @@ class UploadService:
                 raise self._count_refusal("overloaded", error) from None
         return await self._apply_upload(self._catalog, node_index, upload, verified_key)
 
+    def count_overload(self) -> None:
+        self._outcomes.labels("upload", "overloaded").inc()
+
     def request_commit(self) -> None:
         """Even without an upload, a commit records the roster and retries the unverified certificates."""
         self._upload_queued.set()
