@@ -20,3 +20,6 @@
   `test_cancellation_stops_the_sound_only_when_no_other_alarm_is_current` and
   `test_sound_of_an_old_alarm_is_stopped`. Two older tests that wrote or awaited a claim now do so on the
   second topic.
+
+**Second fix.** A tester (a model) restarted the only gateway after the cache had dropped the alarm, and no clear followed. The gateway now also takes the time from
+the scheduled replacement: `test_restarted_gateway_stops_an_alarm_of_which_only_the_replacement_is_cached`.

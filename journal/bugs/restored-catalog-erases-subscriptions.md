@@ -22,3 +22,7 @@
 copy. A returned copy's change now carries the time of its sender's cursor: `test_newer_of_two_copies_wins_in_either_order`. The first copy still wins if 100,000
 further changes have passed before the second arrives. The same tester found that a 401 was reported as an outage of the catalog:
 `test_refusal_by_the_catalog_is_not_reported_as_its_outage`.
+
+**Third fix.** If the newer copy equalled the backup, nothing was recorded, and an older copy could follow. Recording every equal row would flood the log, so an
+upload records one for each ID prefix of three digits, and an older copy replaces no row of such a prefix. With a manual `shard_count` that is no power of two,
+two shards share a prefix at their border, where a stale shard can then lose a move.

@@ -126,6 +126,15 @@ async def test_sound_of_an_old_alarm_is_stopped(network, start_gateway, url, eve
     await wait_until(lambda: "stop" in list_kinds(events[list_kinds(events).index("Earthquake") :]))
 
 
+async def test_restarted_gateway_stops_an_alarm_of_which_only_the_replacement_is_cached(
+    start_gateway, url, events
+):
+    headers = {"Title": "Earlier warning", "Sequence-ID": "a", "Authorization": f"Bearer {TOKEN}"}
+    async with aiohttp.request("POST", f"{url}/{TOPIC}", headers=headers, raise_for_status=True):
+        await start_gateway(ntfy=build_table(url))
+    await wait_until(lambda: list_kinds(events) == ["Earlier warning", "stop"])
+
+
 async def test_two_gateways_post_a_notice_once(network, start_gateway, url, events, monkeypatch):
     monkeypatch.setattr(claims, "TAKEOVER_DELAY_S", 3.0)  # A loaded machine does not exceed it.
     gateways = [await start_gateway(ntfy=build_table(url)) for _ in range(2)]

@@ -584,11 +584,11 @@ class TestNtfy:
         assert len(await server.list_ids(priority=2, topics=topics)) == 12
 
     @pytest.mark.parametrize(
-        ("has_disk", "silent_count_max"),
-        [(True, 0), (False, 1), pytest.param(False, 0, marks=NO_RECORD_REMAINS)],
+        ("has_disk", "silent_ids"),
+        [(True, []), (False, ["a"]), pytest.param(False, [], marks=NO_RECORD_REMAINS)],
     )
     async def test_restart_repeats_no_cancellation_that_the_cache_has_lost(
-        self, network, server, start_gateways, tmp_path, has_disk, silent_count_max
+        self, network, server, start_gateways, tmp_path, has_disk, silent_ids
     ):
         history_file = tmp_path / "history" if has_disk else None
         (gateway,) = await start_gateways(server.build_config() | {"history_file": history_file})
@@ -609,7 +609,7 @@ class TestNtfy:
         gateway.publish(build_past_delivery(cancellation.certificate, "a"))
         gateway.publish(network.issue_alert("new", status="cancelled"))
         assert await wait_for_ids(server, 1, priority=3) == ["new"]
-        assert len(await server.list_ids(priority=2)) <= silent_count_max
+        assert await wait_for_ids(server, len(silent_ids), priority=2) == silent_ids
 
     async def test_server_that_stalls_after_the_claim_publishes_no_expired_alarm(
         self, network, server, start_gateways, monkeypatch

@@ -87,13 +87,18 @@ async def test_restored_catalog_gets_back_later_subscriptions_and_keeps_its_own_
 
 
 @pytest.mark.parametrize("order", [("es", "en"), ("en", "es")])
-async def test_newer_of_two_copies_wins_in_either_order(tmp_path, order):
-    (setup := Setup(tmp_path)).save_backup()
+@pytest.mark.parametrize("equals_backup", [False, True])
+async def test_newer_of_two_copies_wins_in_either_order(tmp_path, order, equals_backup):
+    setup, devices = Setup(tmp_path), {item: Device(SERVICE, language=item) for item in order}
+    if equals_backup:
+        async with setup.catalog.serve_catalog():
+            await save_devices(setup.config, [devices["es"]])
+    setup.save_backup()
     shards = {language: shard.Shard(setup.config, 0, None, lambda _: None) for language in ("en", "es")}
     async with setup.catalog.serve_catalog():
         for language, copy in shards.items():
             await asyncio.sleep(0.002)
-            await setup.save_devices(resident=language)
+            await save_devices(setup.config, [devices[language]])
             await copy.synchronize()
     setup.restore_backup()
     async with setup.catalog.serve_catalog():

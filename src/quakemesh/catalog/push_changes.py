@@ -7,7 +7,7 @@ That of a copy which a sender has returned ends with the time of that sender's c
 
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import sqlalchemy as sa
@@ -82,6 +82,14 @@ def list_later_ids(connection: sa.Connection, cursor: str, subscription_ids: Seq
         column = push_subscriptions.c.id
         later_ids.update(connection.execute(sa.select(column).where(column.in_(subscription_ids))).scalars())
     return later_ids
+
+
+def list_later_prefixes(connection: sa.Connection, cursor: str, prefixes: Collection[str]) -> set[str]:
+    """Return those of the ID prefixes, of one length, for which a later copy than `cursor` was returned."""
+    prefix = sa.func.substr(push_changes.c.subscription_id, 1, max(map(len, prefixes), default=0))
+    is_copy = sa.func.length(push_changes.c.token) > _TOKEN_LENGTH
+    rows = connection.execute(sa.select(prefix, push_changes.c.token).where(is_copy, prefix.in_(prefixes)))
+    return {key for key, token in rows if _parse_token(token).data_time_ms > _get_cursor_time_ms(cursor)}
 
 
 def read_cursor(connection: sa.Connection) -> str:

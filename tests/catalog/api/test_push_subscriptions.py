@@ -1,3 +1,5 @@
+import json
+
 import aiohttp
 
 from quakemesh.catalog.api import push_subscriptions
@@ -35,3 +37,16 @@ async def test_subscriptions_are_stored_listed_deleted_and_bounded(tmp_path, dat
 async def test_every_request_is_refused_without_a_configured_token(sqlite_network):
     assert (await sqlite_network.send_request(PATH))[0] == 401
     assert await send_change(sqlite_network, "PUT", IDS[0], "{}", token="") == 401
+
+
+async def test_returned_copies_fill_the_table_but_replace_no_later_change(tmp_path, database_url):
+    async def return_copies(time_ms, body):
+        return await send_change(network, "PUT", f"copies/9-{time_ms:012x}{16 * 'a'}", body)
+
+    network = Network(tmp_path, database_url=database_url, gateway_token=GATEWAY_TOKEN)
+    async with network.serve_catalog():
+        await send_change(network, "PUT", IDS[0], '"later"')
+        for time_ms, data in ((1, "old"), (3, "new"), (2, "old")):
+            assert await return_copies(time_ms, json.dumps([(item, f'"{data}"') for item in IDS[:2]])) == 204
+        assert await network.fetch_json(PATH, GATEWAY_TOKEN) == [[IDS[0], '"later"'], [IDS[1], '"new"']]
+        assert [await return_copies(4, body) for body in ("{", '[["id", "{}"]]')] == [400, 400]

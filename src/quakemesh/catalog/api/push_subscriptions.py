@@ -140,18 +140,20 @@ def _restore_subscriptions(connection: sa.Connection, cursor: str, copies: dict[
     """A copy is newer than its row, unless that has changed since the loss."""
     statement = sa.select(push_subscriptions).where(push_subscriptions.c.id.in_(list(copies)))
     stored = {row.id: row.data for row in connection.execute(statement)}
-    if not (changed_ids := [key for key, data in copies.items() if stored.get(key) != data]):
-        return
-    later_ids = push_changes.list_later_ids(connection, cursor, changed_ids)
+    later_ids = push_changes.list_later_ids(connection, cursor, list(copies))
+    changed_ids = [key for key, data in copies.items() if stored.get(key) != data and key not in later_ids]
     prefixes = {key[:_PREFIX_LENGTH] for key in changed_ids}
+    later_prefixes = push_changes.list_later_prefixes(connection, cursor, prefixes)
     full_prefixes = {item for item in prefixes if _count_rows(connection, item) >= _PREFIX_ROW_COUNT_MAX}
     rows = [
         (key, copies[key])
         for key in changed_ids
-        if key not in later_ids and (key in stored or key[:_PREFIX_LENGTH] not in full_prefixes)
+        if key[:_PREFIX_LENGTH] not in (later_prefixes if key in stored else full_prefixes)
     ]
     insert_rows(connection, push_subscriptions, ("id", "data"), rows, replace=True)
-    push_changes.record_changes(connection, [key for key, _ in rows], cursor)
+    # A sender holds whole prefixes. One change for each keeps an older copy from replacing its equal rows.
+    equal_ids = {key[:_PREFIX_LENGTH]: key for key, data in copies.items() if stored.get(key) == data}
+    push_changes.record_changes(connection, [*(key for key, _ in rows), *equal_ids.values()], cursor)
 
 
 def _count_rows(connection: sa.Connection, prefix: str, excluded_id: str = "") -> int:

@@ -169,6 +169,9 @@ class NtfyOutput(Output):
                     self._ringing.set_end_time(
                         event.sequence_id, end_time if is_cancellation else event.time + REPLACEMENT_DELAY_S
                     )
+                elif event.title == self._texts["earlier_warning_title"] and event.expires:
+                    # It outlasts its alarm in the cache. Only the server's events have the time of delivery.
+                    self._ringing.add_end_time(event.sequence_id, event.time)
 
     def _is_alarm(self, event: TopicEvent) -> bool:
         """Somebody else's urgent message must not be replaced."""

@@ -42,6 +42,10 @@ class RingingStopper:
         self._end_times = dict(self._list_recent_alarms()) | {sequence_id: end_time}
         self._has_changed.set()
 
+    def add_end_time(self, sequence_id: str, end_time: float) -> None:
+        if sequence_id not in self._end_times:
+            self.set_end_time(sequence_id, end_time)
+
     def record_stop(self) -> None:
         """An alarm that is still current may have followed the stop within the same second."""
         now = self._server.get_time()
