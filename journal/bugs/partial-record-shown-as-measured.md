@@ -21,6 +21,9 @@
   - A site whose updates stopped after its S wave still counted as unmeasured, as before. A power cut of the whole town therefore took 8 of 12 sites off a complete map. Such a site is now both measured and silent.
   - The four nodes of the dropout still had no recording. They included the committee's majority, so the alert was an emergency one, which a member does not trust after its expiry. Any verified certificate now starts a recording.
   - Reading every node's last contact raised a public map of 38,000 nodes from 22 to 100 ms, and merging took 1 ms for each report. Only the operators' map now reads the contacts, and takes 70 to 80 ms; a report takes 0.3 to 0.5 ms.
+- **Regressions of the fix,** found by its tester (a model):
+  - Sensors that broke after the S wave, while the catalog was down, lost their good peaks, because the catalog dated a fault back to the previous contact. The node now reports the fault's age.
+  - A rupture peaked 11 s after its S wave, and destroyed a cell. That was a measured 6.3 among neighbors of 8.3. A cell whose records were cut off at under half of what the whole ones around it suggest is now an estimate.
 - **Rejected:**
   - A boot ID in the journal. A node that lost its power before its first save has no journal, and would still record quiet samples once it heard of the alert.
   - Any finite deadline as proof of an alert's age. Once stopped clocks pass the expiry, the mesh derives a deadline from those clocks.

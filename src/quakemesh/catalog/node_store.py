@@ -18,7 +18,13 @@ from quakemesh.catalog.schema import (
     sensor_faults,
 )
 from quakemesh.protocol.delivery_receipts import SirenReceipt
-from quakemesh.protocol.health import ACTIVITY_ENTRY_COUNT_MAX, ACTIVITY_INTERVAL_S, Activity, Health
+from quakemesh.protocol.health import (
+    ACTIVITY_ENTRY_COUNT_MAX,
+    ACTIVITY_INTERVAL_S,
+    FALSIFYING_FAULTS,
+    Activity,
+    Health,
+)
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S, Cursor
 
 _COLUMN_NAMES = (
@@ -33,7 +39,6 @@ _COLUMN_NAMES = (
 )
 _TIME_MS_MAX = 2**62
 _FAULT_REPORT_DELAY_MS_MAX = 60_000
-_FALSIFYING_FAULTS = frozenset(("scale", "delay", "noise"))
 _HEALTH_DECODER = msgspec.msgpack.Decoder(Health | None)
 
 
@@ -63,7 +68,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
     @property
     def has_false_peaks(self) -> bool:
-        return self.health is not None and not _FALSIFYING_FAULTS.isdisjoint(self.health.sensor_faults)
+        return self.health is not None and not FALSIFYING_FAULTS.isdisjoint(self.health.sensor_faults)
 
     @property
     def due_time(self) -> float:
@@ -251,14 +256,21 @@ def record_sensor_faults(
     connection: sa.Connection, changes: Collection[tuple[NodeStatus, NodeStatus]]
 ) -> None:
     """`changes` are pairs of a node's status before and after a report."""
-    end_times_ms = {}
-    for previous, updated in changes:
-        if previous.has_false_peaks:
-            end_times_ms[previous.node_index, previous.fault_time_ms] = updated.contact_time_ms
-        if updated.has_false_peaks:
-            end_times_ms[updated.node_index, updated.fault_time_ms] = _TIME_MS_MAX
-    rows = [(*key, end_time_ms) for key, end_time_ms in end_times_ms.items()]
-    insert_rows(connection, sensor_faults, sensor_faults.c.keys(), rows, replace=True)
+    statuses = {new.node_index: new for old, new in changes if old.has_false_peaks or new.has_false_peaks}
+    if not statuses:
+        return
+    columns, rows = sensor_faults.c, []
+    statement = sa.select(columns.node_index, columns.start_time_ms).filter_by(end_time_ms=_TIME_MS_MAX)
+    start_times_ms = dict(connection.execute(statement.where(columns.node_index.in_(statuses))).all())
+    for index, status in statuses.items():
+        if index in start_times_ms and not status.has_false_peaks:
+            rows.append((index, start_times_ms[index], status.contact_time_ms))
+        elif index not in start_times_ms and status.has_false_peaks and (health := status.health):
+            age_s = health.uptime_s if health.fault_age_s is None else health.fault_age_s
+            rows.append(
+                (index, 0 if age_s is None else max(0, status.contact_time_ms - 1000 * age_s), _TIME_MS_MAX)
+            )
+    insert_rows(connection, sensor_faults, columns.keys(), rows, replace=True)
 
 
 def select_faulty_nodes(connection: sa.Connection, time: float) -> list[int]:

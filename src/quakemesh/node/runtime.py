@@ -20,6 +20,7 @@ from quakemesh.mesh.effects import Delivery, Effects
 from quakemesh.node.activity_log import ActivityLog
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.deferred_log import DeferredLog
+from quakemesh.node.fault_timer import FaultTimer
 from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.measurement_collector import MeasurementCollector
 from quakemesh.node.peak_uploader import PeakUploader
@@ -43,6 +44,7 @@ from quakemesh.warning.state import WarningState
 
 _DEFAULT_ENVIRONMENT = Environment()
 _UNTRUSTED_POLL_INTERVAL_S = 10.0
+_FAULT_POLL_INTERVAL_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -60,6 +62,7 @@ class NodeRuntime:
         """From the catalog's receipts, because a revoked node cannot download the roster that says so."""
         self._start_time = time.monotonic()
         self._upload_slot = UploadSlot()
+        self._fault_timer = FaultTimer()
         self.activity_log = ActivityLog(config.data_directory)
         self.waveforms = WaveformService(config.data_directory)
         self.pick_copies = PickCopies(PickCopyFiles(config.data_directory), self.is_catalog_busy)
@@ -102,6 +105,7 @@ class NodeRuntime:
             roster_version=node.roster.version,
             release=quakemesh.__version__,
             sensor_faults={item.name: item.measurement for item in self.sensing.list_faults()},
+            fault_age_s=self._update_fault_age_s(),
             noise_m_s2=None if rest_state is None else min(NOISE_M_S2_LIMIT, max(rest_state.noise)),
             has_siren=self.siren is not None,
             siren_failure=None if self.siren is None else self.siren.failure,
@@ -171,6 +175,18 @@ class NodeRuntime:
         if not self.save_schedule.get_hold_s():
             with log_exception("cannot save an amplitude update"):
                 self.recorder.save_update(update)
+
+    async def watch_sensor_faults(self) -> None:
+        while True:
+            await asyncio.sleep(_FAULT_POLL_INTERVAL_S)
+            self._update_fault_age_s()
+
+    def _update_fault_age_s(self) -> int | None:
+        names, is_checked = (
+            [item.name for item in self.sensing.list_faults()],
+            self.sensing.monitor.rest_state is not None,
+        )
+        return self._fault_timer.update_age_s(names, is_checked, time.monotonic())
 
     async def record_untrusted_alerts(self) -> None:
         """A member that has missed an emergency alert never trusts it, but its sensor has the quake."""
@@ -267,6 +283,7 @@ async def run_node(
                 environment.is_clock_synchronized,
             ),
             runtime.record_untrusted_alerts,
+            runtime.watch_sensor_faults,
             runtime.save_schedule.run_saves,
         ]
         if config.catalog_url is not None:

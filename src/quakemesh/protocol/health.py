@@ -16,6 +16,8 @@ BACKLOG_COUNT_MAX = 10
 ACTIVITY_ENTRY_COUNT_MAX = 8
 ACTIVITY_INTERVAL_S = 10.0
 """How often a node records on its disk that it is still running."""
+FALSIFYING_FAULTS = frozenset(("scale", "delay", "noise"))
+"""With these, a sensor's peaks are wrong."""
 _SENSOR_FAULT_COUNT_MAX = 8
 
 SensorState = Literal["ok", "stalled", "absent"]
@@ -59,6 +61,8 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
     release: _Name | None = None
     sensor_faults: Annotated[dict[_Name, _Failure], msgspec.Meta(max_length=_SENSOR_FAULT_COUNT_MAX)] = {}
     """The measurement of each failed check: "delay", "gaps", "scale", "noise" or "tilt"."""
+    fault_age_s: SafeInteger | None = None
+    """How long the sensor has had one of `FALSIFYING_FAULTS`. None if it has not passed since the boot."""
     noise_m_s2: Annotated[float, msgspec.Meta(ge=0, le=NOISE_M_S2_LIMIT)] | None = None
     """The RMS of the noisiest axis at rest."""
     has_siren: bool | None = None

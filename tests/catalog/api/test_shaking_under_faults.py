@@ -121,6 +121,23 @@ async def test_sensor_with_a_wrong_scale_stays_excluded_after_its_repair(network
         assert (await fetch_middle_cell(network))["site_count"] == 0
 
 
+@pytest.mark.parametrize(("fault_age_s", "expected_site_count"), [(5, 1), (3000, 0), (None, 0)])
+async def test_fault_excludes_a_sensor_only_if_it_preceded_the_quake(
+    network, fault_age_s, expected_site_count
+):
+    """The origin was 100 s ago, and this is the node's first report."""
+    await send_report(network, [*OUTER_ROWS, (4, 9.0, 12, ENDED)])
+    health = Health(sensor_state="ok", sensor_faults={"noise": "0"}, fault_age_s=fault_age_s, uptime_s=9000)
+    await network.upload_records(4, health=health)
+    assert (await fetch_middle_cell(network))["site_count"] == expected_site_count
+
+
+async def test_cell_whose_records_end_before_a_late_peak_is_estimated_from_the_whole_ones(network):
+    await send_report(network, OUTER_ROWS + [(index, 1.0, 7, OVERDUE) for index in MIDDLE])
+    cell = await fetch_middle_cell(network)
+    assert (cell["is_estimated"], cell["intensity"]) == (True, pytest.approx(round_intensity(4.0), abs=0.3))
+
+
 async def test_one_unconfirmed_sensor_does_not_make_its_cell_calm(network):
     await send_report(network, [*OUTER_ROWS, (4, 0.004, 12, ENDED)])
     assert (await fetch_middle_cell(network))["intensity"] > round_intensity(4.0) - 0.5

@@ -128,6 +128,12 @@ class ShakingService:
 def _can_fill_an_area(roster: Roster) -> bool:
     stations, indexes = roster.stations, np.arange(len(roster))
     can_measure = np.isin(indexes, np.setdiff1d(roster.sensor_indexes, roster.quarantined_indexes))
-    columns = (can_measure.astype(float), can_measure, np.full(len(roster), np.nan), can_measure)
+    columns = (
+        can_measure.astype(float),
+        can_measure,
+        np.full(len(roster), np.nan),
+        can_measure,
+        ~can_measure,
+    )
     node_peaks = SitePeaks(indexes, stations.latitude, stations.longitude, *columns)
     return bool(summarize_public_areas(reduce_to_sites(node_peaks, stations)))

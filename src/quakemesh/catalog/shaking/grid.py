@@ -36,6 +36,7 @@ class ShakingGrid:
     latitude: FloatArray
     longitude: FloatArray
     peak: FloatArray
+    is_estimated: BoolArray
     measured_peak: FloatArray
     site_count: IndexArray
     silent_count: IndexArray
@@ -53,7 +54,8 @@ def build_grid(
 ) -> ShakingGrid:
     """Return the cells around the given positions and the sites.
 
-    One with too few measured sites has the source's forecast, corrected by the sites around it.
+    One with too few measured sites has the source's forecast, corrected by the sites around it. So has one
+    whose records were cut off at under half of what the whole records around it suggest.
     """
     site_keys = _compute_keys(sites.latitude, sites.longitude, CELL_DEGREES)
     keys = np.union1d(site_keys, _compute_keys(latitude, longitude, CELL_DEGREES))
@@ -71,13 +73,21 @@ def build_grid(
     )
     residuals = _interpolate_residuals(keys, centers[0], np.log(medians / forecasts), counts)
     peaks = np.where(counts >= SITE_COUNT_MIN, medians, forecasts * np.exp(residuals))
-    peaks = np.fmax(peaks, all_medians)
+    peaks, is_estimated = np.fmax(peaks, all_medians), counts < SITE_COUNT_MIN
+    if (is_whole := sites.is_measured & ~sites.is_cut_off).any() and sites.is_cut_off.any():
+        whole_medians, whole_counts = _compute_medians(cells[is_whole], sites.peak[is_whole], len(keys))
+        residuals = _interpolate_residuals(keys, centers[0], np.log(whole_medians / forecasts), whole_counts)
+        estimates = forecasts * np.exp(residuals)
+        has_missed_peak = (whole_counts < SITE_COUNT_MIN) & (peaks < _UNCONFIRMED_RATIO_MIN * estimates)
+        peaks, is_estimated = np.where(has_missed_peak, estimates, peaks), is_estimated | has_missed_peak
     intensities = compute_intensity(np.maximum(peaks[cells], sites.peak)).round(1)
     is_silent = np.isfinite(sites.silence_time) & (intensities >= SILENCE_INTENSITY_MIN)
     silent_counts = np.bincount(cells[is_silent], minlength=len(keys))
     nearby_keys = np.sort(_dilate_keys(site_keys[is_silent], 1))
     nearby_counts = np.searchsorted(nearby_keys, keys, "right") - np.searchsorted(nearby_keys, keys)
-    return ShakingGrid(keys, *centers, peaks, medians, counts, silent_counts, nearby_counts, is_silent)
+    return ShakingGrid(
+        keys, *centers, peaks, is_estimated, medians, counts, silent_counts, nearby_counts, is_silent
+    )
 
 
 def is_near_sensors(latitude: FloatArray, longitude: FloatArray, sensor_positions: FloatArray) -> BoolArray:

@@ -11,7 +11,6 @@ from quakemesh.catalog.events import Event
 from quakemesh.catalog.shaking.facilities import Facility, find_position_errors, read_facilities
 from quakemesh.catalog.shaking.grid import (
     CELL_DEGREES,
-    SITE_COUNT_MIN,
     ShakingGrid,
     build_grid,
     is_near_sensors,
@@ -121,7 +120,7 @@ def _list_cells(grid: ShakingGrid) -> list[Cell]:
         grid.latitude.round(3),
         grid.longitude.round(3),
         compute_intensity(grid.peak).round(1),
-        grid.site_count < SITE_COUNT_MIN,
+        grid.is_estimated,
         grid.site_count,
         grid.silent_count,
         np.where(grid.site_count > 0, grid.measured_peak.round(4), None),  # type: ignore[call-overload]

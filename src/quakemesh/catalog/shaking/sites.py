@@ -67,6 +67,8 @@ class SitePeaks:
     """When a site was last heard, if that was before the end of the shaking. Otherwise NaN."""
     is_responsive: BoolArray
     """It is not silent, and was not already offline before the quake."""
+    is_cut_off: BoolArray
+    """Its record covers the S wave, but not the end of the shaking. A long rupture can peak later."""
 
     def select_rows(self, rows: IndexArray | BoolArray) -> Self:
         return type(self)(**{name: column[rows] for name, column in vars(self).items()})
@@ -189,12 +191,13 @@ def merge_reports(
         if len(stored):
             records = merge_records([records, stored])
             end_times, is_lost, is_measured = nodes.judge_updates(records)
+    is_cut_off = np.where(is_measured, is_lost, is_recorded)
     is_measured |= is_recorded
     peaks = np.maximum(
         nodes.compute_peaks(records, is_measured), nodes.compute_peaks(recordings, is_measured)
     )
     complete = measuring[measuring["state"] == PeakState.ENDED]
-    peaks[complete["node_index"]] = complete["peak"]
+    peaks[complete["node_index"]], is_cut_off[complete["node_index"]] = complete["peak"], False
 
     heard_times, contacts = np.full(count, -np.inf), uploads.contact_times_ms
     indexes, times_ms = np.fromiter(contacts, int), np.fromiter(contacts.values(), float)
@@ -209,7 +212,7 @@ def merge_reports(
     is_silent = (is_lost | (was_online & is_missing)) & (heard_times <= due_times)
     silence_times = np.where(is_silent, np.maximum(end_times, heard_times), np.nan)
     is_responsive = ~is_silent & (heard_times > -np.inf)
-    columns = peaks, is_measured, silence_times, is_responsive
+    columns = peaks, is_measured, silence_times, is_responsive, is_cut_off
     return SitePeaks(np.arange(count), stations.latitude, stations.longitude, *columns)
 
 
