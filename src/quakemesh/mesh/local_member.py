@@ -1,11 +1,13 @@
 """This member's identity, and its current view of the network's membership."""
 
 from collections import Counter
+from collections.abc import Sequence
 
 from nacl.signing import SigningKey
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock import Clock
+from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.messages import Heartbeat, Role
 from quakemesh.protocol.picks import Pick, verify_pick
@@ -42,6 +44,8 @@ class LocalMember:
         self.chain = EpochChain(roster)
         self.counters: Counter[str] = Counter()
         self.active_roles: set[Role] = set()
+        self.restored_alerts: Sequence[Alert] = ()
+        """The versions on this member's disk at its start, which reach the event table only seconds later."""
         self.is_sensing = True
         self.is_late = False
         self.is_revoked_by_catalog = False

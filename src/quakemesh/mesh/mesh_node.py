@@ -246,6 +246,9 @@ class MeshNode:
         """Offer the peers the `certificates_to_upload` of earlier boots, which nobody else may have."""
         self._begin_input(now)
         self._gossip.restore_certificates(certificates)
+        alerts = (certificate.alert for certificate in certificates)
+        self._member.restored_alerts = [alert for alert in alerts if alert.is_live(self._clock.wall)]
+        self._handle_events_changed()
         return self._finish_input()
 
     def restore_warnings(self, states: Iterable[WarningState], now: Instant) -> Effects:

@@ -5,6 +5,7 @@ import random
 
 from quakemesh.mesh.consensus.area_reports import AreaReportTable
 from quakemesh.mesh.consensus.driver import Driver
+from quakemesh.mesh.consensus.event_merging import KnownEvent
 from quakemesh.mesh.consensus.event_planner import EventPlanner
 from quakemesh.mesh.consensus.known_events import build_known_event
 from quakemesh.mesh.consensus.monitoring import CommitteeMonitor
@@ -171,7 +172,13 @@ class CommitteeMember(RoleMachine):
 
     def handle_events_changed(self) -> None:
         entries = list(self._events)
-        self._planner.set_events(build_known_event(entry, self._member.chain.current) for entry in entries)
+        events = [build_known_event(entry, self._member.chain.current) for entry in entries]
+        for alert in self._member.restored_alerts:
+            # A quake that is proposed again after a restart keeps its ID and its area.
+            if alert.is_live(self._clock.wall) and not alert.drill:
+                events.insert(0, KnownEvent(alert, is_trusted=False, is_delivered=False))
+                self._planner.earlier_areas.add_area(alert.event_id, alert.get_alarm_area())
+        self._planner.set_events(events)
         # A merge must not be the first version of an ID that any member delivers.
         self._planner.may_merge = not any(entry.is_delivery_pending for entry in entries)
         self._areas.request_reports()
