@@ -46,6 +46,8 @@ Up to two of the 12 were the harness's fault: it cancelled the main shock where 
   of one noise source (`test_machine_raises_no_alert`), which also refuses a machine of over 0.6 m/s² that alarmed before.
 - At first only strong shaking continued a record. A tester (a model) showed that a quake which alarms at once, and takes over 30 s to become strong, then got a second ID. An event now also explains weak shaking that has not decayed since its waves.
 - A record continued for 15 s after its last strong report, whatever came in between. A cancelled M4.1 then owned the shaking that began 13 s after its S wave. A report of a weak coda now ends the record.
+- A cancelled event also owned the shaking that had continued since its waves, up to 2 intensities above its forecast. A tester (a model) cancelled an M5.5 just before an M7.5, which then never sounded. Growth after the waves now always sounds,
+  so a long rupture that an operator cancels can warn again.
 - At first a cancelled event owned its later waves only if it had alarmed for them. A real quake that was cancelled in its first version then got a second ID from its S wave, which `tests/mesh/test_orders.py` showed.
 
 - **Cost:** shaking that decays, becomes strong over 30 s after its own quake's alarm, and that the located source does not explain, sounds again under a second ID. Long shaking has 5 to 15% more versions. `ShakingPeak` has other fields.

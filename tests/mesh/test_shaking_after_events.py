@@ -117,6 +117,15 @@ def test_track_of_a_cancelled_quake_blocks_no_later_alarm():
     assert_alarm_follows(cluster, FIRST_P_S + 15, 2)
 
 
+def test_shaking_that_grows_out_of_a_cancelled_quake_sounds():
+    cluster = ScriptedCluster(60.0, [SMALL_QUAKE], node_count=16, layout="district")
+    for delay_s, amplitude in ((0, 0.5), (12, 0.9)):
+        schedule_slow_picks(cluster, FIRST_P_S + delay_s, amplitude)
+    event_id = cluster.run_until_warned(cluster.gateways[0])
+    cluster.schedule_call(FIRST_P_S + 8, cluster.cancel_event, event_id)
+    assert_alarm_follows(cluster, FIRST_P_S + 12, 2)
+
+
 def test_cancellation_of_an_earlier_event_discards_no_other_shaking():
     cluster = build_cluster(LARGE_QUAKE)
     event_id = cluster.run_until_warned(cluster.gateways[0])

@@ -89,20 +89,16 @@ def get_earliest_pick_time(solution: Solution) -> float:
 
 
 def _is_own_shaking(cancelled: Alert, peak: ShakingPeak, detections: Sequence[Detection]) -> bool:
-    """That is what the waves of `cancelled` explain, and what it has alarmed for and has since continued."""
+    """That is what the waves of `cancelled` explain, and what it had alarmed for."""
     # An event may be cancelled in its first version, whose solution the detector goes on refining.
     tracked = (item.solution for item in detections if is_same_p_wave(cancelled.solution, item.solution))
     solution = next(tracked, cancelled.solution)
     is_earlier = peak.last_time <= min(cancelled.issued_time, cancelled.expiry_time)
-    if _explains_time(solution, peak, peak.arrival_time) and (
-        is_earlier or not cancelled.solution.is_refuted
-    ):
+    if _explains_time(solution, peak, peak.last_time) and (is_earlier or not cancelled.solution.is_refuted):
         return True
     intensity = float(compute_intensity(max(peak.peak_amplitude, PATCH_AMPLITUDE_M_S2)))
     intensity_min = max(ALARM_INTENSITY, intensity - _CANCELLED_INTENSITY_RISE_MAX)
-    return _compute_forecast(cancelled, peak) >= intensity_min and (
-        is_earlier or _explains_peak(solution, peak)
-    )
+    return is_earlier and _compute_forecast(cancelled, peak) >= intensity_min
 
 
 def _compute_forecast(alert: Alert, peak: ShakingPeak) -> float:
