@@ -11,6 +11,7 @@
 import numpy as np
 
 from benchmarks.quakes.swarms import build_waveform_case
+from quakemesh.seismology.ground_motion import GRAVITY_M_S2
 from quakemesh.seismology.types import SampleBlock
 from quakemesh.simulation.accelerograms.cases import build_quake, draw_direction
 from quakemesh.simulation.quake import compute_p_arrival_times
@@ -29,6 +30,8 @@ def generate_sensor_case(family, seed, city):
 
     def distort_block(node_index, block):
         samples = np.array([block.east, block.north, block.vertical])
+        if family in ("sideways", "tilted"):
+            samples[2] -= GRAVITY_M_S2  # The picker would level a sensor that shows it.
         start = max(round((failure_time - block.start_time) * block.sample_rate_hz), 1)
         if family == "sideways" and rng.random() < sideways_share:
             samples = samples[::-1]

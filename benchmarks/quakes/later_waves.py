@@ -19,6 +19,7 @@ from benchmarks.quakes.cases import list_ruptures
 from benchmarks.quakes.records import compute_event_weights, list_events
 from benchmarks.quakes.swarms import build_waveform_case
 from benchmarks.quakes.template_cache import load_template
+from quakemesh.seismology.ground_motion import GRAVITY_M_S2
 from quakemesh.seismology.picking.picker import Picker
 from quakemesh.seismology.types import SampleBlock, StationTable
 from quakemesh.simulation.accelerograms.cases import (
@@ -67,6 +68,11 @@ def generate_later_wave_case(family, split, seed, city):
     return _build_packet_case(rng, family, city)
 
 
+def turn_block(block):
+    """Return what a sensor on its side delivers, if it subtracts gravity so that the picker cannot tell."""
+    return replace(block, east=np.subtract(block.vertical, GRAVITY_M_S2).tolist(), vertical=block.east)
+
+
 def _build_sideways_pair(rng, seed, city):
     position_km, magnitude = rng.uniform(0.0, 45.0) * draw_direction(rng), rng.uniform(4.2, 5.0)
     quakes = [
@@ -76,7 +82,7 @@ def _build_sideways_pair(rng, seed, city):
     is_sideways = rng.random(len(city.stations)) < rng.uniform(0.4, 0.9)
 
     def rotate_block(node_index, block):
-        return replace(block, east=block.vertical, vertical=block.east) if is_sideways[node_index] else block
+        return turn_block(block) if is_sideways[node_index] else block
 
     return build_waveform_case("sideways-pair", seed, city, quakes, rotate_block)
 

@@ -88,11 +88,19 @@ def test_virtual_node_loses_its_pick_in_a_power_cut_or_before_the_write(
     assert any(item.message_type == "PickReport" for item in datagrams) == is_reported
 
 
-@pytest.mark.parametrize("is_first_node_killed", [False, True])
-def test_pick_saved_before_a_restart_completes_a_quorum(is_first_node_killed):
+AGE_IS_UNKNOWN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after a reboot without NTP, a saved pick has no known age"
+)
+
+
+@pytest.mark.parametrize(
+    ("is_first_node_killed", "reboot_share"),
+    [(False, 0), (True, 0), pytest.param(True, 1, marks=AGE_IS_UNKNOWN)],
+)
+def test_pick_saved_before_a_restart_completes_a_quorum(is_first_node_killed, reboot_share):
     """All role holders restart between the first of four picks and the delivery of the other three."""
     cluster = ScriptedCluster(25, node_count=20)
-    cluster.reboot_share = 0
+    cluster.reboot_share = reboot_share
     first_node, *later_nodes = cluster.select_neighbors(4)
     silent_nodes = [node for node in cluster.nodes if node not in (first_node, *later_nodes)]
     kill_s = cluster.get_picker_outputs(first_node)[0].emitted_s + 0.2

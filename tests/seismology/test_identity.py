@@ -205,7 +205,7 @@ def test_s_wave_at_sideways_sensors_gets_no_second_id(sideways_count):
     for seed in range(6):
         signals = build_signals(stations, (35.0, 0.0, 12.0), 0.7, seed)
         for signal in signals[:sideways_count]:
-            signal.samples = signal.samples[::-1]
+            signal.samples = (signal.samples - [[0], [0], [9.81]])[::-1]  # Without gravity to level by.
         assert count_event_ids(stations, signals) == 1
 
 

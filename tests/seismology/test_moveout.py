@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from benchmarks.detection.waveform_picks import sort_picks
 from benchmarks.quakes.accuracy import list_file_picks
 from benchmarks.quakes.identity import generate_case, list_faults
+from benchmarks.quakes.later_waves import turn_block
 from benchmarks.quakes.swarms import build_waveform_case
 from quakemesh.replay.engine import ReceivedPick, replay_picks
 from quakemesh.seismology.types import Observation, PhaseHint
@@ -55,7 +56,7 @@ def test_next_quake_in_a_picks_file_is_not_the_s_wave_of_a_distant_one(delay_s):
 @pytest.mark.parametrize("seed", [1, 4, 5])
 def test_main_shock_that_repeats_the_moveout_of_its_foreshock_at_sideways_sensors_gets_its_own_id(seed):
     def rotate_block(node_index, block):
-        return replace(block, east=block.vertical, vertical=block.east) if node_index else block
+        return turn_block(block) if node_index else block
 
     city = generate_city_in_area(10, 150.0, seed)
     quakes = [build_quake(city, np.array([35.0, 0.0]), 8.0, *item) for item in ((4.6, 0.0), (5.2, 20.0))]

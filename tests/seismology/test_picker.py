@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from quakemesh.seismology.picking.picker import Picker
-from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock
+from quakemesh.seismology.types import AmplitudeUpdate, PhaseHint, SampleBlock
 from support.seismology.signals import Signal, pick_arrival_times, pick_triggers, run_picker
 
 SAMPLE_RATES_HZ = (31.25, 50.0, 100.0, 125.0, 200.0, 1000.0)
@@ -19,6 +19,29 @@ def select_updates(signal, arrival_time):
     ]
 
 
+RESEMBLES_A_TONE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one sinusoid under 4 Hz is withheld until its decay shows"
+)
+
+
+@pytest.mark.parametrize("tilt_degrees", (55, 90, 120, 180))
+def test_tilted_sensor_picks_a_vertical_wave_as_p(tilt_degrees):
+    signal = Signal(12).add_wave(5.0, 0.1).add_wave(9.0, 1.0, axis=1)
+    rotated = (signal.samples[1] + 1j * signal.samples[2]) * np.exp(1j * np.radians(tilt_degrees))
+    signal.samples[1:] = rotated.real, rotated.imag
+    signal.samples[:, :3] = math.nan
+    assert [item.phase_hint for item in pick_triggers(signal.build_blocks())] == [PhaseHint.P, PhaseHint.S]
+    assert run_picker(signal.build_blocks(1)) == run_picker(signal.build_blocks(1200))
+
+
+@pytest.mark.parametrize("sideways_samples", (slice(0, 1000), slice(1000, None)), ids=["righted", "fallen"])
+def test_sensor_that_is_turned_while_it_runs_is_leveled_again(sideways_samples):
+    signal = Signal(45).add_wave(40.0, 0.1)
+    signal.samples[:, sideways_samples] = signal.samples[::-1, sideways_samples].copy()
+    triggers = [item for item in pick_triggers(signal.build_blocks()) if item.arrival_time > 11]
+    assert [(round(item.arrival_time), item.phase_hint) for item in triggers] == [(40, PhaseHint.P)]
+
+
 @pytest.mark.parametrize("sample_rate_hz", SAMPLE_RATES_HZ)
 def test_onset_is_picked_once_at_any_sample_rate(sample_rate_hz):
     blocks = Signal(30, sample_rate_hz).add_wave(4.0, 0.3).build_blocks()
@@ -26,9 +49,11 @@ def test_onset_is_picked_once_at_any_sample_rate(sample_rate_hz):
 
 
 @pytest.mark.parametrize("sample_rate_hz", (100.0, 200.0))
-@pytest.mark.parametrize(("frequency_hz", "delay_s_max"), ((2, 0.45), (6, 0.05), (15, 0.05), (30, 0.05)))
+@pytest.mark.parametrize(
+    ("frequency_hz", "delay_s_max"),
+    (pytest.param(2, 0.05, marks=RESEMBLES_A_TONE), (2, 0.45), (6, 0.05), (15, 0.05), (30, 0.05)),
+)
 def test_trigger_is_emitted_within_50_ms_of_a_sharp_onset(sample_rate_hz, frequency_hz, delay_s_max):
-    """One sinusoid under 4 Hz is withheld as a possible tone, until its decay shows."""
     picker = Picker()
     blocks = Signal(6, sample_rate_hz).add_wave(5.0, 1.0, frequency_hz=frequency_hz).build_blocks(1)
     emission_time = next(block.start_time for block in blocks if picker.process_block(block))

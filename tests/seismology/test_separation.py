@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from benchmarks.detection.waveform_picks import pick_blocks, sort_picks
 from benchmarks.quakes import identity, pairs
+from benchmarks.quakes.later_waves import turn_block
 from benchmarks.quakes.swarms import build_waveform_case
 from quakemesh.replay.engine import ReceivedPick, replay_picks
 from quakemesh.seismology.detector import Detector
@@ -33,7 +34,7 @@ def test_three_quakes_6_s_apart_in_a_picks_file_get_three_ids():
 
 def test_main_shock_outside_a_network_of_sideways_sensors_gets_its_own_id():
     def rotate_block(node_index, block):
-        return replace(block, east=block.vertical, vertical=block.east) if node_index else block
+        return turn_block(block) if node_index else block
 
     city = generate_city_in_area(10, 50.0, 0)
     quakes = [build_quake(city, np.array([35.0, 0.0]), 8.0, *item) for item in ((4.6, 0.0), (5.2, 20.0))]

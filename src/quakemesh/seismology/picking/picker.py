@@ -19,6 +19,7 @@ from statistics import fmean
 from quakemesh.seismology.picking.amplitude import AmplitudeTracker
 from quakemesh.seismology.picking.artifact_filter import ArtifactFilter
 from quakemesh.seismology.picking.level import LevelMeter, SlowGrowthTrigger
+from quakemesh.seismology.picking.leveling import Leveler
 from quakemesh.seismology.picking.onset import (
     find_onset_index,
     measure_deglitched_energy,
@@ -81,6 +82,7 @@ class Picker:
 
     def __init__(self, level_range: tuple[float, float] = (LEVEL_MIN, LEVEL_MAX)) -> None:
         self._level_range = level_range
+        self._leveler = Leveler()
         self._stream: _StreamPicker | None = None
 
     @property
@@ -104,7 +106,7 @@ class Picker:
             and not math.isclose(rate_hz, stream.sample_rate_hz, rel_tol=_SAMPLE_RATE_TOLERANCE)
         ):
             stream = self._stream = _StreamPicker(rate_hz, block.start_time, self._level_range)
-        return stream.process_block(block)
+        return stream.process_block(self._leveler.level_block(block))
 
 
 class _StreamPicker:
