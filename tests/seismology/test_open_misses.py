@@ -6,7 +6,9 @@ from msgspec.structs import replace
 from benchmarks.alarms.noise import count_noise_outcomes
 from benchmarks.detection import daily_sources
 from benchmarks.quakes import identity
+from benchmarks.quakes.cases import draw_network, generate_quake_case
 from benchmarks.quakes.swarms import build_waveform_case
+from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.detector import Detector
 from quakemesh.simulation.accelerograms.cases import build_quake
 from quakemesh.simulation.city import generate_city_in_area
@@ -72,3 +74,10 @@ def test_quake_under_magnitude_min_is_not_published():
 @mark_open_fault("thunder can shake many homes as strongly, and for as long, as a later part of a quake")
 def test_thunder_does_not_widen_the_alarm_of_a_recent_quake():
     assert not any(("thunder", "Widens a recent quake") in count_noise_outcomes(seed) for seed in (1, 8))
+
+
+@mark_open_fault("without amplitude updates, nothing shows that a rupture continues")
+def test_long_rupture_whose_updates_are_lost_gets_one_id():
+    case = generate_quake_case("long", "test", 10, draw_network(10, 15, 30))
+    picks = [pick for pick in case.picks if pick.observation.duration_s <= 0.5]
+    assert len({alert.event_id for alert in replay_picks(case.stations, picks)}) == 1
