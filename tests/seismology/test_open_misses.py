@@ -14,7 +14,7 @@ from quakemesh.simulation.accelerograms.cases import build_quake
 from quakemesh.simulation.city import generate_city_in_area
 from support.seismology.signals import Signal, pick_triggers
 from tests.seismology.networks import draw_stations, observe_wave
-from tests.seismology.test_artifact_filter import add_tone
+from tests.seismology.test_artifact_filter import ONSET_S, add_quake, add_tone, run_with_siren
 from tests.seismology.test_open_faults import mark_open_fault
 
 
@@ -81,3 +81,8 @@ def test_long_rupture_whose_updates_are_lost_gets_one_id():
     case = generate_quake_case("long", "test", 10, draw_network(10, 15, 30))
     picks = [pick for pick in case.picks if pick.observation.duration_s <= 0.5]
     assert len({alert.event_id for alert in replay_picks(case.stations, picks)}) == 1
+
+
+@mark_open_fault("in a drill, a pick waits until its spectrum shows ground motion")
+def test_quake_at_the_start_of_a_drill_is_picked_at_once():
+    assert run_with_siren(add_quake(Signal(ONSET_S + 1.3), ONSET_S + 1, 0.5), is_drill=True)
