@@ -69,7 +69,7 @@ def build_siren(rng, kind, noise, amplitude):
         "filtered rattle": (rattle + np.roll(rattle, 1, axis=1)) / 2**0.5,
         "built-in sound": audio[indexes],
     }[kind]
-    envelope = np.minimum(times_s / rng.choice([0.02, 0.3, 1.5]), 1) * (times_s < 10)
+    envelope = np.minimum(times_s / rng.choice([0.02, 0.3, 1.5, 8.0]), 1) * (times_s < 10)
     return rng.normal(amplitude * rng.uniform(0.3, 1, (3, 1)) * envelope * vibration, noise)
 
 

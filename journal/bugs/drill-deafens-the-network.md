@@ -5,9 +5,11 @@
 - **Found by:** the operations campaign, in which an M4.3 that began during a drill's start got no ID.
 - **Cause:** for 3 s after a drill's command, a pick under 2 m/s² was muted for its whole life, at every node with a siren.
 - **Fix:** such a pick is tested after 0.5, 0.75, 1, 1.5, 2 and 3 s, on all samples since its onset. Two sinusoids are removed. It is ground motion if the rest has 6% of the energy and four times the power density under 15 Hz as from 22 to 45 Hz, and
-  if the motion has three dimensions. After the last test, shaking that doubles its peak is reported whatever its spectrum, since the siren has reached its full vibration.
+  if the motion has three dimensions.
 - **Tried:** a sliding window of 0.5 s with one sinusoid removed let 21 to 66% of the chords, wails and built-in sounds pick. Testing the spectrum before the removal too released only 44% of the real P waves under a vibrating siren.
   Without the third dimension, 27% of the beeps picked. A limit learned from each siren's last drill would leave the first drill deaf, and needs a file.
+- **A fault of the fix:** at first, a pick whose peak doubled after the last test was released whatever its spectrum. A reviewing tester (a model) let a rattle build up for 8 s, and the drill raised an M6.7 (3 of 3 runs). That release is gone, with its test: later
+  shaking gets a pick of its own. The benchmark's sirens now include such a rise, which the figures below predate.
 - **Cost:** more odd sirens pick. No alert followed in 400 drills of 8 to 30 nodes whose sirens all shake their sensors at about 0.2 m/s², 50 of each kind. A siren whose vibration has the spectrum of a quake would raise one. No real siren was measured.
 - **Remaining:** the alert can be over 1.5 s late. Where the siren does shake the sensor, a weaker P wave stays hidden, and a released pick has the siren's onset.
 - **Test:** `tests/seismology/test_artifact_filter.py`.

@@ -96,11 +96,19 @@ def test_quake_is_picked_within_a_second_while_the_siren_of_a_drill_starts_to_sh
     assert list_arrival_times(run_with_siren(signal, is_drill=True)) == pytest.approx([ONSET_S], abs=0.2)
 
 
-def test_shaking_that_outgrows_the_siren_of_a_drill_is_reported_whatever_its_spectrum():
-    signal = Signal(22)
-    envelope = np.interp(signal.times, [ONSET_S, ONSET_S + 0.1, ONSET_S + 3, 22], [0, 0.05, 0.05, 0.2])
+def add_rising_rattle(signal):
+    envelope = np.interp(signal.times, [ONSET_S, ONSET_S + 8], [0, 0.15])
     signal.samples += envelope * np.random.default_rng(1).normal(size=signal.samples.shape)
-    assert list_arrival_times(run_with_siren(signal, is_drill=True))[:1] == pytest.approx([ONSET_S], abs=0.2)
+    return signal
+
+
+def test_siren_whose_rattle_builds_up_for_8_s_gives_no_output_in_a_drill():
+    assert run_with_siren(add_rising_rattle(Signal(21)), is_drill=True) == []
+
+
+def test_strong_quake_after_the_tests_of_a_muted_pick_gets_a_pick_of_its_own():
+    signal = add_quake(add_rising_rattle(Signal(21)), ONSET_S + 5, 1.5)
+    assert list_arrival_times(run_with_siren(signal, is_drill=True)) == pytest.approx([ONSET_S + 5], abs=0.3)
 
 
 def test_siren_does_not_raise_the_amplitude_of_the_pick_that_it_follows():

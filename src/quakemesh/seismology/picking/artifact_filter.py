@@ -34,7 +34,6 @@ _SIREN_DURATION_S_MAX = 300.0
 _WINDOW_S, _WINDOW_LENGTH_MIN = 0.25, 15
 # A pick in a drill is tested after these numbers of windows. The picker keeps the samples of any one step.
 _DRILL_WINDOW_COUNTS = (2, 3, 4, 6, 8, 12)
-_DRILL_PEAK_RATIO = 2.0
 _QUIET_ENERGY_RATIO_MAX = 2.0
 _SIGNAL_ENERGY_RATIO_MIN = 8.0
 _PICK_COUNT_MAX = 32
@@ -136,7 +135,7 @@ class ArtifactFilter:
 
     def _must_withhold(self, pick: _Pick) -> bool:
         peak = max(output.peak_amplitude for output in pick.withheld.values())
-        if pick.test_lengths and self._test_ground_motion(pick, peak):
+        if pick.test_lengths and self._test_ground_motion(pick):
             pick.muted_peak, pick.test_lengths, pick.may_be_tone = 0.0, [], False
             return False
         if peak <= pick.muted_peak:
@@ -149,7 +148,7 @@ class ArtifactFilter:
         is_sounding = self._sta_lta.sample_count < self._siren_end_count
         return is_sounding and peak <= SIREN_ACCELERATION_M_S2_MAX and self._test_siren(pick, peak)
 
-    def _test_ground_motion(self, pick: _Pick, peak: float) -> bool:
+    def _test_ground_motion(self, pick: _Pick) -> bool:
         """Return whether a test is due, and the samples since the onset show a quake."""
         length, lengths = self._sta_lta.sample_count - pick.onset_count, pick.test_lengths
         if length >= lengths[0]:
@@ -159,9 +158,6 @@ class ArtifactFilter:
                 return True
         if lengths:
             self._schedule_test(lengths[0] - length)
-        else:
-            # The siren has reached its full vibration, so much stronger shaking has another cause.
-            pick.muted_peak = min(pick.muted_peak, _DRILL_PEAK_RATIO * peak)
         return False
 
     def _test_end(self, pick: _Pick) -> bool:
