@@ -31,7 +31,7 @@ async def test_drill_of_a_site_without_a_siren_says_so(organizer):
 @mark_open_bug("the certificate has only digests of the sites, which the console does not compare")
 async def test_console_names_the_sites_of_a_drill(tmp_path, page):  # noqa: F811
     network = Network(tmp_path)
-    order, key_chain = build_site_drill(network.roster, ["site-3"]), network.roster.key_chain
+    order, key_chain = build_site_drill(network.roster, ["site-3"], 10.0, 6.0), network.roster.key_chain
     drill = sign_drill(
         network.signing_key,
         key_chain,
