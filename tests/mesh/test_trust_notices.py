@@ -101,6 +101,19 @@ def test_substitutes_count_only_after_the_receivers_own_timeouts(failed_count):
     assert warned >= nodes if failed_count == 2 else warned == set()
 
 
+def test_substitutes_of_an_old_outage_count_without_a_timeout():
+    cluster = ScriptedCluster(80, quakes=(), node_count=220, links=LOSSLESS_LINKS)
+    ranking, keys = cluster.roster.topology.rank_associators(0), Signers(cluster)
+    cluster.add_fault(KillFault(at_s=3), ranking[:2])
+    impostor = Impostor(cluster, keys.members[0])
+    cluster.run_until(30)
+    nodes, alert = set(cluster.ordinary_nodes).difference(keys.members, ranking[:6]), keys.forge_alert()
+    notice = build_notice(cluster, ranking[3:5], alert)
+    impostor.send_message(nodes, Announcement(Role.MEMBER, keys.forge_certificate(alert), notice=notice))
+    cluster.run_for(0.1)
+    assert cluster.get_warning_counts(nodes) == {1}
+
+
 @pytest.mark.parametrize("has_new_roster", [False, True])
 def test_substitutes_stop_counting_after_the_associators_have_returned(has_new_roster):
     cluster = ScriptedCluster(80, quakes=(), node_count=220, links=LOSSLESS_LINKS)

@@ -41,6 +41,7 @@ class EmergencyTrust(NodePart):
         self._review_timer = self._scheduler.create_timer(self._review_distributed_entries)
         self._consult_timer = self._scheduler.create_timer(self._consult_for_unconfirmed_entries)
         self._turn_timer = self._scheduler.create_timer(self._probe_in_turn)
+        self._forwarding_timer = self._scheduler.create_timer(self.handle_results)
         self.notices = TrustNotices(context)
         self._offer_timer = self._scheduler.create_timer(self._offer_to_absent_member)
         self._remaining_offer_count = 0
@@ -76,6 +77,9 @@ class EmergencyTrust(NodePart):
         if announcement.role is Role.AGGREGATOR and not self._member.may_address_committee:
             entry.announcing_associator = sender
             self.notices.check_associator(sender)
+            # A second signature is probably on its way, and would wait behind the cell's copies.
+            delay_s = self._health.answer_delay_s if self.notices.count_signers(entry.alert) else 0.0
+            entry.forwarding_time = min(entry.forwarding_time, self._clock.monotonic + delay_s)
             self.handle_results()
         elif announcement.role is Role.ASSOCIATOR and not self._member.may_address_committee:
             self.consult_committee(entry)
@@ -102,7 +106,9 @@ class EmergencyTrust(NodePart):
             if entry.is_trusted or not (entry.can_start_warning(self._clock) and self._may_trust(entry)):
                 continue
             associator = entry.announcing_associator
-            if self._majority_monitor.is_majority_silent() or (
+            if associator is not None and entry.forwarding_time > self._clock.monotonic:
+                self._forwarding_timer.start(entry.forwarding_time - self._clock.monotonic)
+            elif self._majority_monitor.is_majority_silent() or (
                 associator is not None and self.notices.is_probable_associator(associator)
             ):
                 self._deliverer.distribute_untrusted_entry(entry)

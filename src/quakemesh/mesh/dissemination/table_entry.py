@@ -23,6 +23,8 @@ class TableEntry:
     """That holder trusts it."""
     announcing_associator: int | None = None
     """The latest peer that sent it to this member as to an aggregator."""
+    forwarding_time: float = math.inf
+    """When this aggregator passes it on, even if it is still untrusted."""
     deadline: float = -math.inf
     """When the alert expires on the monotonic clock. It is -inf while the age is unknown."""
     has_reused_time: bool = False
