@@ -14,5 +14,5 @@
 
 **Cost:** The rankings changed, which is part of protocol 3. A few more aggregators are behind NAT. A timeout on a fast uplink can begin later, until an acknowledgement has proved its rate.
 
-**Changed tests:** `test_roles_go_to_reachable_nodes_at_different_sites` now leaves the reserved nodes out of a cell's reachable sites. `test_certificate_older_than_a_full_table_does_not_displace_a_recent_one` sends 25 unacknowledged
-datagrams and expects all to arrive, so it now has lossless links; it had passed by the luck of its random sequence.
+**Changed tests:** `test_roles_go_to_reachable_nodes_at_different_sites` now leaves the reserved nodes out of a cell's reachable sites. `test_certificate_older_than_a_full_table_does_not_displace_a_recent_one` had an impostor send 25
+datagrams once each on links with 1% loss, and expected all to arrive. That fails for a fifth of all random sequences whatever the mesh does, and these changes gave it such a sequence. The links are unchanged, and the impostor now sends three copies.

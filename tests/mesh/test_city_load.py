@@ -145,3 +145,31 @@ def test_dense_network_on_home_links_is_warned_in_time_after_the_power_returns()
         "ordinary",
         "aggregator",
     }
+
+
+def build_sparse_district(rank_min):
+    """Only the nodes of one cell, from `rank_min` on among the associator candidates, keep running."""
+    cluster, _ = build_district(NODE_COUNTS[1], quakes=())
+    topology = cluster.roster.topology
+    candidates = topology.rank_associators(0)[rank_min:-30]
+    survivors = [node for node in candidates if topology.get_cell(node) == topology.get_cell(candidates[0])]
+    cluster.add_fault(KillFault(at_s=7.9), {*cluster.nodes, *cluster.gateways[1:]}.difference(survivors))
+    sender, keys = Impostor(cluster, cluster.gateways[0]), Signers(cluster)
+    cluster.run_until(8)
+    assert len(survivors) > 2 * REPLICA_COUNT
+    return cluster, survivors, sender, keys.forge_certificate(keys.forge_alert())
+
+
+@pytest.mark.parametrize("rank_min", [30, 300])
+def test_survivors_are_warned_however_low_their_associators_rank(rank_min):
+    cluster, survivors, sender, certificate = build_sparse_district(rank_min)
+    sender.send_message(survivors[:REPLICA_COUNT], Announcement(Role.ASSOCIATOR, certificate))
+    cluster.run_for(2)
+    assert cluster.get_warning_counts(survivors) == {1}
+
+
+def test_survivor_without_a_role_hands_a_certificate_to_the_substitutes_above_it():
+    cluster, survivors, sender, certificate = build_sparse_district(300)
+    sender.send_message(survivors[-1:], Announcement(Role.MEMBER, certificate))
+    cluster.run_for(5)
+    assert cluster.get_warning_counts(survivors) == {1}

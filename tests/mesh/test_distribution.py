@@ -113,14 +113,15 @@ def test_id_that_only_a_disk_holds_is_linked_after_the_restart(is_restored):
 
 
 def test_certificate_older_than_a_full_table_does_not_displace_a_recent_one():
-    cluster = ScriptedCluster(links=LOSSLESS_LINKS)
+    cluster = ScriptedCluster()
     cluster.run_until(3)
     keys, gateway = StolenKeys(cluster), cluster.gateways[0]
 
     def announce_alert(event_id, age_s):
         alert = keys.forge_alert(event_id, age_s, issued_time_ms=round((cluster.wall_time - age_s) * 1000))
         certificate = sign_certificate(alert, cluster.roster.initial_epoch, None, cluster.plan.derive_key)
-        keys.impostors[0].send_message([gateway], Announcement(Role.MEMBER, certificate))
+        # An impostor does not retransmit, so it sends as many copies as three signers would.
+        keys.impostors[0].send_message([gateway] * 3, Announcement(Role.MEMBER, certificate))
         cluster.run_for(0.1)
 
     for index in range(24):

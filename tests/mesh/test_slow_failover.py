@@ -62,7 +62,7 @@ def test_both_sides_of_a_fresh_partition_alert_in_time_on_weak_boards(slowdown):
     assert check_timeliness(GroundTruth(cluster.history)).violations == []
 
 
-@pytest.mark.parametrize(("slowdown", "seed_count"), [(1, 1), pytest.param(6, 24, marks=IS_LATE)])
+@pytest.mark.parametrize(("slowdown", "seed_count"), [(1, 1), (6, 1), pytest.param(6, 24, marks=IS_LATE)])
 def test_last_node_is_warned_soon_after_the_first_without_the_committee_on_one_shared_core(
     slowdown, seed_count
 ):

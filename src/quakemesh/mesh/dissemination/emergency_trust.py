@@ -11,6 +11,7 @@ from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.dissemination.trust_notices import TrustNotices
 from quakemesh.mesh.timers import Timer
 from quakemesh.protocol.messages import Announcement, Role, TrustNotice, TrustQuery
+from quakemesh.protocol.topology import REPLICA_COUNT
 
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.5
@@ -53,6 +54,7 @@ class EmergencyTrust(NodePart):
         entries = [entry for entry in self._events if entry.alert.event_id == notice.event_id]
         if not (self._member.may_address_committee or (entries and all(item.is_trusted for item in entries))):
             self.notices.check_notice(sender, notice)
+            self._check_sparse_district(entries, sender, notice)
 
     def handle_query(self, sender: int, query: TrustQuery) -> None:
         if self._member.roster.topology.get_district(sender) != self._member.district:
@@ -66,13 +68,19 @@ class EmergencyTrust(NodePart):
         """A sender that acts on an emergency certificate misses the majority, and sends no regular one."""
         if entry.is_trusted and entry.is_emergency:
             self.notices.sign_entry(entry)
-        if entry.is_trusted or announcement.is_untrusted:
+        if entry.is_trusted or (announcement.is_untrusted and self._member.may_address_committee):
             return
+        self._exchange_timer.start(2 * self._detector.health.timeout_s)
+        if announcement.role is Role.ASSOCIATOR and not self._member.may_address_committee:
+            self.consult_committee(entry)
+        if announcement.is_untrusted:
+            return
+        if announcement.notice is not None and not self._member.may_address_committee:
+            self._check_sparse_district([entry], sender, announcement.notice)
         is_from_replica = self._routes.is_own_replica(sender)
         entry.is_from_replica |= is_from_replica
         if is_from_replica and announcement.notice is not None:
             entry.is_vouched_by_replica |= announcement.notice.is_vouched
-        self._exchange_timer.start(2 * self._detector.health.timeout_s)
         self._review_timer.start(_EXCHANGE_INTERVAL_S)
         if announcement.role is Role.AGGREGATOR and not self._member.may_address_committee:
             entry.announcing_associator = sender
@@ -81,8 +89,6 @@ class EmergencyTrust(NodePart):
             delay_s = self._health.answer_delay_s if self.notices.count_signers(entry.alert) else 0.0
             entry.forwarding_time = min(entry.forwarding_time, self._clock.monotonic + delay_s)
             self.handle_results()
-        elif announcement.role is Role.ASSOCIATOR and not self._member.may_address_committee:
-            self.consult_committee(entry)
 
     def review_entry(self, entry: TableEntry, sender: int) -> None:
         if self.notices.is_vouched(entry.alert) or self._majority_monitor.is_majority_missing(
@@ -165,7 +171,16 @@ class EmergencyTrust(NodePart):
 
     def _may_probe(self, entry: TableEntry) -> bool:
         """In a district without picks, a substitute distributes `entry` before its role has started."""
-        return self._member.may_address_committee or Role.ASSOCIATOR in entry.requested_roles
+        is_substitute = Role.ASSOCIATOR in entry.requested_roles
+        return self._member.may_address_committee or is_substitute or entry.is_district_sparse
+
+    def _check_sparse_district(self, entries: list[TableEntry], sender: int, notice: TrustNotice) -> None:
+        for entry in entries:
+            if not (entry.is_trusted or entry.is_district_sparse) and self.notices.is_district_sparse(
+                sender, notice
+            ):
+                entry.is_district_sparse = True
+                self.consult_committee(entry)
 
     def _get_turn_interval_s(self) -> float:
         """Return the time over which the other members spread their requests, to share one budget."""
@@ -225,9 +240,15 @@ class EmergencyTrust(NodePart):
         route = self._routes.get_own_route(Role.ASSOCIATOR if is_aggregator else Role.AGGREGATOR)
         if replicas := [peer for peer in route.get_replicas() if peer != self._member.node_index]:
             self._send_inventory(replicas)
+        has_failed = 2 * sum(map(self._detector.is_overdue, route.default_replicas)) > REPLICA_COUNT
         for entry in entries:
             query = TrustQuery(entry.alert.event_id)
             self._channel.broadcast(replicas, query, query)
+            if has_failed and route.role not in entry.escalated_roles:
+                # The route finds the substitutes, or this member itself, and makes them act in that role.
+                entry.escalated_roles.add(route.role)
+                announcement = Announcement(route.role, entry.certificate, age_ms=None, is_untrusted=True)
+                route.publish(query, announcement, entry.deadline - self._clock.monotonic)
         self.notices.repeat_probes()
 
     def _send_inventory(self, peers: Sequence[int]) -> None:

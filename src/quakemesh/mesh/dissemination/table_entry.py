@@ -25,6 +25,10 @@ class TableEntry:
     """The latest peer that sent it to this member as to an aggregator."""
     forwarding_time: float = math.inf
     """When this aggregator passes it on, even if it is still untrusted."""
+    is_district_sparse: bool = False
+    """So few nodes of this district are left that this member may probe the committee itself."""
+    escalated_roles: set[Role] = field(default_factory=set)
+    """The roles above this member whose substitutes it has been handed to."""
     deadline: float = -math.inf
     """When the alert expires on the monotonic clock. It is -inf while the age is unknown."""
     has_reused_time: bool = False

@@ -26,7 +26,8 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX
 _REQUIRED_SIGNER_COUNT = 2
 _SIGNER_COUNT_MAX = 64
 _EVENT_COUNT_MAX = 4
-_PROBED_CANDIDATE_COUNT_MAX = 256
+# Associators beyond this rank show that a district has so few survivors that they may ask the committee.
+_PROBED_CANDIDATE_COUNT_MAX = 48
 
 
 class _Record(NamedTuple):
@@ -89,6 +90,19 @@ class TrustNotices(NodePart):
             return False
         is_distant = self._routes.get_own_route(Role.ASSOCIATOR).is_distant_candidate
         return sum(not is_distant(signer) for signer in records) >= _REQUIRED_SIGNER_COUNT
+
+    def is_district_sparse(self, sender: int, notice: TrustNotice) -> bool:
+        """Return whether the associators of `notice` rank too low to probe all the better candidates.
+
+        An ordinary node believes that only from its cell, so one stolen key makes few nodes probe.
+        """
+        member = self._member
+        is_local = member.roster.topology.get_district(sender) == member.district
+        if not (sender in member.cell_members or (is_local and Role.AGGREGATOR in member.active_roles)):
+            return False
+        best = self._routes.get_own_route(Role.ASSOCIATOR).ranking[:_PROBED_CANDIDATE_COUNT_MAX]
+        peers = {*notice.associators, *(signature.node_index for signature in notice.signatures)}
+        return not peers.issubset(best) and len(peers.intersection(best)) < _REQUIRED_SIGNER_COUNT
 
     def is_probable_associator(self, peer: int) -> bool:
         """Return whether `peer` is a replica of this district, if one miss counts as a failure."""
