@@ -23,7 +23,7 @@
   - Reading every node's last contact raised a public map of 38,000 nodes from 22 to 100 ms, and merging took 1 ms for each report. Only the operators' map now reads the contacts, and takes 70 to 80 ms; a report takes 0.3 to 0.5 ms.
 - **Regressions of the fix,** found by its tester (a model):
   - Sensors that broke after the S wave, while the catalog was down, lost their good peaks, because the catalog dated a fault back to the previous contact. The node now reports the fault's age.
-  - A rupture peaked 11 s after its S wave, and destroyed a cell. That was a measured 6.3 among neighbors of 8.3. A cell whose records were cut off at under half of what the whole ones around it suggest is now an estimate.
+  - A rupture peaked 11 s after its S wave, and destroyed a cell. That was a measured 6.3 among neighbors of 8.3. A cell whose records were cut off at under half of what the whole ones around it suggest is now an estimate, and such a public square is omitted.
 - **Rejected:**
   - A boot ID in the journal. A node that lost its power before its first save has no journal, and would still record quiet samples once it heard of the alert.
   - Any finite deadline as proof of an alert's age. Once stopped clocks pass the expiry, the mesh derives a deadline from those clocks.
@@ -39,7 +39,7 @@
 
 `test_shaking_truth.py` generates 48 nodes in 6 km², an M5.5 to M7, an aftershock and a door slam at each node. Seven ninths of the sites get one fault between 5 s before and 7 s after the S wave, mostly a whole cell at once:
 destruction, a restart, a restart with a rewound clock, a short or long dropout, a stalled sensor or a wrong scale. The associator restarts once. It has no mesh and no detector: the solution is the true one with a random error.
-The table is of the 62 seeds from 8 to 69, and the cells at intensity VI or more. No constant was changed after the first run.
+The first table is of the first version, the 62 seeds from 8 to 69, and the cells at intensity VI or more.
 
 | Time after the origin | Measured cells | Their worst error | Estimated cells | Of those, two units too low |
 |---|--:|--:|--:|--:|
@@ -49,3 +49,16 @@ The table is of the 62 seeds from 8 to 69, and the cells at intensity VI or more
 | An empty catalog, after the nodes' refill | 209 | -1.29 | 412 | 4 |
 
 All 383 destroyed sites in strong shaking were listed, and no other. Seed 4 has a measured cell that is 1.84 too low.
+
+After the repairs above, on the 60 fresh seeds from 70 to 129:
+
+| Time after the origin | Measured cells | Their worst error | Estimated cells | Of those, two units too low |
+|---|--:|--:|--:|--:|
+| 10 s | 128 | -2.04 | 442 | 1 |
+| 70 s | 146 | -2.04 | 424 | 1 |
+| An empty catalog, after the nodes' refill | 203 | -1.19 | 367 | 1 |
+
+All 379 destroyed sites were listed, and no other.
+
+**Open:** One measured cell, of seed 81, is two units too low until the recordings arrive. Its sites lost their power about 3 s into the S wave, and shook far more than their neighbors.
+Requiring a longer record would leave a town that loses its power 3 s into an M6 without any measured site, which was one of the symptoms. Estimates that are too low have an expected failure in `test_remaining_losses.py`.

@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.node_store import NodeStatus, upsert_node_statuses
 from quakemesh.catalog.schema import catalog_outage
+from quakemesh.catalog.shaking.grid import summarize_public_areas
+from quakemesh.catalog.shaking.sites import SitePeaks
 from quakemesh.node.measurement_collector import build_measured_pick
 from quakemesh.node.recorder import open_recorder
 from quakemesh.protocol.delivery_receipts import SirenReceipt
@@ -228,3 +230,12 @@ async def test_siren_that_reports_eight_later_warnings_at_once_still_counts_for_
     receipts = (SirenReceipt("a", "missed", 0),)
     await network.upload_records(1, health=Health(uptime_s=3600, activity=activity, siren_receipts=receipts))
     assert (await network.fetch_json("/v1/events/a/delivery"))["channels"]["siren"]["missed_count"] == 1
+
+
+@pytest.mark.parametrize(("peak", "expected_area_count"), [(1.0, 1), (3.0, 2)])
+def test_public_area_whose_records_end_far_below_its_neighbors_is_omitted(peak, expected_area_count):
+    is_cut_off, is_true = np.arange(6) < 3, np.ones(6, bool)
+    positions = np.full(6, 37.91), np.where(is_cut_off, -122.11, -122.16)
+    peaks = np.where(is_cut_off, peak, 4.0)
+    sites = SitePeaks(np.arange(6), *positions, peaks, is_true, np.full(6, np.nan), is_true, is_cut_off)
+    assert len(summarize_public_areas(sites)) == expected_area_count

@@ -95,3 +95,12 @@ async def test_quake_is_listed_although_a_third_of_the_nodes_have_never_reported
     upload_reports(network, node_indexes, 20, Health(), build_wave_picks(network, node_indexes))
     network.review_picks(ORIGIN_TIME + 200)
     assert await fetch_events(network, include_provisional=False) == [("active", False)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a node's return shows that it was off.")
+async def test_quake_is_listed_although_the_nodes_without_power_never_return(tmp_path):
+    network = Network(tmp_path, CITY.stations)
+    upload_reports(network, NODES, -600, Health(uptime_s=5000))
+    upload_reports(network, PICKING_NODES, 20, Health(), build_wave_picks(network, PICKING_NODES))
+    network.review_picks(ORIGIN_TIME + 30 * 86_400)
+    assert await fetch_events(network, include_provisional=False) == [("active", False)]

@@ -97,14 +97,24 @@ def is_near_sensors(latitude: FloatArray, longitude: FloatArray, sensor_position
 
 
 def summarize_public_areas(sites: SitePeaks) -> list[dict[str, float]]:
-    """An area with too few measured sites is omitted."""
+    """An area with too few measured sites is omitted, and so is one whose records have missed the peak."""
     sites = sites.select_rows(sites.peak > 0)
     site_keys = _compute_keys(sites.latitude, sites.longitude, PUBLIC_AREA_DEGREES)
     keys, cells = np.unique(site_keys, return_inverse=True)
     medians, counts = _compute_medians(cells[sites.is_measured], sites.peak[sites.is_measured], len(keys))
     # The sites that have failed may have shaken the most.
-    intensities = compute_intensity(np.fmax(medians, _compute_medians(cells, sites.peak, len(keys))[0]))
-    columns = (*_compute_corners(keys, PUBLIC_AREA_DEGREES), counts, intensities)
+    peaks = np.fmax(medians, _compute_medians(cells, sites.peak, len(keys))[0])
+    if sites.is_cut_off.any():
+        is_whole = sites.is_measured & ~sites.is_cut_off
+        whole_medians, whole_counts = _compute_medians(cells[is_whole], sites.peak[is_whole], len(keys))
+        nearby_keys = _dilate_keys(keys[whole_counts > 0], 1)
+        values = np.repeat(whole_medians[whole_counts > 0], len(_list_offsets(1)))
+        is_area = np.isin(nearby_keys, keys)
+        nearby_medians, _ = _compute_medians(
+            np.searchsorted(keys, nearby_keys[is_area]), values[is_area], len(keys)
+        )
+        counts[(whole_counts < SITE_COUNT_MIN) & (peaks < _UNCONFIRMED_RATIO_MIN * nearby_medians)] = 0
+    columns = (*_compute_corners(keys, PUBLIC_AREA_DEGREES), counts, compute_intensity(peaks))
     return [
         {
             "south": round(south, 4),
