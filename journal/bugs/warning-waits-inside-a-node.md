@@ -12,6 +12,9 @@
 | Successive urgent versions overflowed an associator's router. Its acknowledgements waited for a second, so the aggregators retransmitted. | Certificates wait in the process while the modelled queue exceeds 0.25 s, and a later version replaces a waiting one. A busy sender probes before it repeats a copy. | `test_burst_of_versions_waits_in_the_process_and_only_the_last_one_leaves` |
 | Each signer sent each version to all three associators of about three districts. | After the first version, each sends to one. | `test_signers_of_a_large_network_share_the_copies_of_later_versions` |
 
+**A regression that a tester of these fixes (a model) found:** A cut-off cell behind symmetric routers raised no alert if its only reachable home was a committee member, since that was no longer its relay. Such a home is now the cell's last relay, which
+carries only redundant copies while the others work. Test: `test_every_cell_with_a_reachable_home_has_a_relay_of_its_own`.
+
 **Cost:** The rankings changed, which is part of protocol 3. A few more aggregators are behind NAT. A timeout on a fast uplink can begin later, until an acknowledgement has proved its rate.
 
 **Changed tests:** `test_roles_go_to_reachable_nodes_at_different_sites` now leaves the reserved nodes out of a cell's reachable sites. `test_certificate_older_than_a_full_table_does_not_displace_a_recent_one` had an impostor send 25

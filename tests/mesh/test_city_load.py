@@ -130,7 +130,15 @@ def test_committee_and_associators_of_a_city_neither_relay_nor_hold_another_role
     lower_roles = set()
     for cell in cells:
         ranking = topology.rank_aggregators(cell)
-        lower_roles.update(assignment.select_relays(ranking[0]), assignment.select_spare_relays(ranking[0]))
+        relays, homes = (
+            assignment.select_relays(ranking[0]),
+            {node for node in ranking if roster.is_reachable[node]},
+        )
+        # A cell keeps one relay of its own, even if all its reachable homes have an upper role.
+        needs_upper_role = bool(homes) and homes <= {*associators, *topology.witnesses}
+        lower_roles.update(
+            relays[:-1] if needs_upper_role else relays, assignment.select_spare_relays(ranking[0])
+        )
         lower_roles.update(ranking[:REPLICA_COUNT] if len(ranking) > 2 * REPLICA_COUNT else ())
     assert associators.isdisjoint(topology.witnesses)
     assert lower_roles.isdisjoint({*associators, *topology.witnesses})

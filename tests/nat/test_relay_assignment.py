@@ -45,3 +45,12 @@ def test_revocation_of_a_relay_leaves_its_clients_their_other_relays():
     after = list_relays(build_city_roster(NODE_COUNT, 0.3, revoked={revoked}))
     assert set(before[0]) - set(after[0]) == {revoked}
     assert sum(map(tuple.__ne__, before, after)) <= 4 * CELL_SIZE_MAX
+
+
+@pytest.mark.parametrize("node_count", [250, NODE_COUNT])
+def test_every_cell_with_a_reachable_home_has_a_relay_of_its_own(node_count):
+    roster = build_city_roster(node_count, 0.06)
+    assignment = RelayAssignment(roster)
+    for members in roster.topology.cell_members:
+        has_own_relay = not set(assignment.select_relays(int(members[0]))).isdisjoint(members.tolist())
+        assert has_own_relay == roster.is_reachable[members].any()

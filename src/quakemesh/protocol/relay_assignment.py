@@ -72,11 +72,14 @@ class RelayAssignment:
         aggregators = topology.rank_aggregators(cell)[:REPLICA_COUNT]
         inside = sorted(self._shuffle_unreserved(members, seed), key=aggregators.__contains__)
         gateways = self._shuffle_reachable(np.array(roster.gateway_indexes, dtype=np.int64), seed)
-        if len(roster.sensor_indexes) <= _GATEWAY_CLIENT_COUNT_MAX:
-            homes = (inside[:1] + outside + inside[1:])[: RELAY_COUNT - bool(gateways)]
+        is_small = len(roster.sensor_indexes) <= _GATEWAY_CLIENT_COUNT_MAX
+        count = RELAY_COUNT - (is_small and bool(gateways))
+        # If the cell has no other reachable home, a reserved one is its last relay, which is seldom used.
+        reserved = [] if inside else self._shuffle_reachable(members, seed)[:1]
+        homes = (inside[:1] + outside + inside[1:])[: count - len(reserved)] + reserved
+        if is_small:
             return tuple(gateways[:_GATEWAY_COUNT] + homes)
-        nodes = inside[:1] + outside + inside[1:]
-        return tuple((nodes if len(nodes) > 1 else nodes + gateways[:1])[:RELAY_COUNT])
+        return tuple(homes if len(homes) > 1 else homes + gateways[:1])
 
     def _compute_spare_relays(self, cell: int) -> tuple[int, ...]:
         seed, relays = int(self._roster.topology.cell_members[cell][0]), self._select_cell_relays(cell)
