@@ -18,9 +18,9 @@ def detector_sizes(monkeypatch):
     """The node count of each detector that an associator has built."""
     sizes = []
 
-    def build_detector(stations, node_indexes, settings):
+    def build_detector(stations, node_indexes, *options):
         sizes.append(len(node_indexes))
-        return Detector(stations, node_indexes, settings)
+        return Detector(stations, node_indexes, *options)
 
     monkeypatch.setattr("quakemesh.mesh.roles.district_view.Detector", build_detector)
     return sizes
