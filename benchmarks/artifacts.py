@@ -20,7 +20,17 @@ from quakemesh.simulation.waveforms import WaveformGenerator
 
 RATE_HZ, ONSET_S = 100, 10
 NOISE_LEVELS = (0.001, 0.003, 0.03)
-SIREN_KINDS = ("tone", "chord", "beeps", "two notes", "wail", "rattle", "filtered rattle", "built-in sound")
+SIREN_KINDS = (
+    "tone",
+    "chord",
+    "beeps",
+    "two notes",
+    "wail",
+    "motor",
+    "rattle",
+    "filtered rattle",
+    "built-in sound",
+)
 
 
 def run_picker(samples, siren_s=None, is_drill=False):
@@ -56,6 +66,8 @@ def build_siren(rng, kind, noise, amplitude):
     phases = 2 * np.pi * rng.uniform(0, 50, (2, 1, 1)) * times_s + rng.uniform(0, 6, (2, 3, 1))
     tones, rattle = np.sin(phases), rng.normal(0, 0.4, (3, len(times_s)))
     is_first_half = times_s * rng.uniform(0.5, 4) % 1 < 0.5
+    motor_hz = rng.uniform(40, 55) * np.minimum(rng.uniform(0, 0.15) + times_s / rng.uniform(2, 10), 1)
+    motor_phases = 2 * np.pi * motor_hz.cumsum() / RATE_HZ
     with wave.open(str(rng.choice(sorted(SOUND_DIRECTORY.glob("[cd]*.wav"))))) as sound:
         audio = np.frombuffer(sound.readframes(sound.getnframes()), np.uint8) / 128 - 1
         indexes = (times_s * rng.normal(1, 0.01) * sound.getframerate()).astype(int) % len(audio)
@@ -65,6 +77,7 @@ def build_siren(rng, kind, noise, amplitude):
         "beeps": tones[0] * is_first_half,
         "two notes": np.where(is_first_half, *tones),
         "wail": np.sin(phases[0] + rng.uniform(100, 1000) * np.sin(rng.uniform(1, 3) * times_s)),
+        "motor": np.sin(motor_phases + rng.uniform(0, 6, (3, 1))) + rng.uniform(0.1, 0.4) * rattle,
         "rattle": rattle,
         "filtered rattle": (rattle + np.roll(rattle, 1, axis=1)) / 2**0.5,
         "built-in sound": audio[indexes],

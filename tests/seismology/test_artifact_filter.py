@@ -96,6 +96,15 @@ def test_quake_is_picked_within_a_second_while_the_siren_of_a_drill_starts_to_sh
     assert list_arrival_times(run_with_siren(signal, is_drill=True)) == pytest.approx([ONSET_S], abs=0.2)
 
 
+@pytest.mark.parametrize("rise_s", [4, 6, 8])
+def test_motor_that_spins_up_gives_no_output_in_a_drill(rise_s):
+    signal = Signal(ONSET_S + 3.5)
+    speeds = np.interp(signal.times, [ONSET_S - 0.01, ONSET_S, ONSET_S + rise_s], [0, 0.1, 1])
+    motor = np.sin(2 * np.pi * 0.48 * speeds.cumsum() + [[0], [1], [2]])
+    signal.samples += 0.3 * speeds * np.random.default_rng(1).normal(motor, 0.15)
+    assert run_with_siren(signal, is_drill=True) == []
+
+
 def add_rising_rattle(signal):
     envelope = np.interp(signal.times, [ONSET_S, ONSET_S + 8], [0, 0.15])
     signal.samples += envelope * np.random.default_rng(1).normal(size=signal.samples.shape)

@@ -18,7 +18,7 @@ _AMPLITUDE_TOLERANCE = 0.03
 _SEISMIC_FREQUENCY_HZ_MAX = 15.0
 _SEISMIC_POWER_RATIO_MIN = 4.0
 _SEISMIC_RESIDUAL_SHARE_MIN = 0.06
-_SEISMIC_AXIS_SHARE_MIN = 0.01
+_SEISMIC_AXIS_RATIO_MIN = 2.0
 _REMOVED_SINUSOID_COUNT = 2
 _SPECTRUM_OVERSAMPLING = 4
 
@@ -80,11 +80,14 @@ def is_seismic(samples: FloatArray, sample_rate_hz: float) -> bool:
         residual = _remove_sinusoid(residual, window)
     powers = (np.abs(np.fft.rfft(residual, axis=0)) ** 2).sum(axis=1)
     bands = np.fft.rfftfreq(len(samples), min(_SEISMIC_FREQUENCY_HZ_MAX / sample_rate_hz, 0.25))
-    axis_energies = np.linalg.eigvalsh(signal.T @ signal)
+    noise_power = powers[(bands > 1.5) & (bands < 3)].mean()
+    low_spectrum = np.fft.rfft(signal, axis=0)[bands < 1]
+    # A motor that spins up sweeps through the low frequencies too, but in one plane.
+    axis_powers = np.linalg.eigvalsh((low_spectrum.conj().T @ low_spectrum).real) / len(low_spectrum)
     return bool(
-        powers[bands < 1].mean() > _SEISMIC_POWER_RATIO_MIN * powers[(bands > 1.5) & (bands < 3)].mean()
-        and np.vdot(residual, residual) > _SEISMIC_RESIDUAL_SHARE_MIN * axis_energies.sum()
-        and axis_energies[0] > _SEISMIC_AXIS_SHARE_MIN * axis_energies.sum()
+        powers[bands < 1].mean() > _SEISMIC_POWER_RATIO_MIN * noise_power
+        and np.vdot(residual, residual) > _SEISMIC_RESIDUAL_SHARE_MIN * np.vdot(signal, signal)
+        and axis_powers.min() > _SEISMIC_AXIS_RATIO_MIN * noise_power / len(axis_powers)
     )
 
 
