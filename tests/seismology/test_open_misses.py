@@ -91,6 +91,6 @@ def test_quake_at_the_start_of_a_drill_is_picked_at_once():
 @mark_open_fault("only a pick in the first 3 s of a drill is tested for ground motion")
 def test_siren_that_starts_to_rattle_after_3_s_is_not_picked():
     signal = Signal(20)
-    envelope = np.interp(signal.times, [ONSET_S, ONSET_S + 3.5, ONSET_S + 4], [0, 0.004, 0.1])
+    envelope = np.interp(signal.times, [ONSET_S, ONSET_S + 3.5, ONSET_S + 4], [0, 0, 0.1])
     signal.samples += envelope * np.random.default_rng(1).normal(size=signal.samples.shape)
     assert not run_with_siren(signal, is_drill=True)
