@@ -61,7 +61,7 @@ The reviewer confirmed none of these.
 | A version that arrives in its last 0.5 s need not sound. | Confirmed | The node needs time to start the command, and may not do so after the expiry. |
 | A restarted receiver may name its warning after another ID of the quake. | Not confirmed | The recorded name is that of the mesh or client process, and reaches no resident: a siren and a gateway map it to their stored warnings. The siren verdict spans restarts, and so does the check of each subscriber whose gateway restarts. A restarted subscriber is a new client. The mappings are tested by `test_restart_does_not_repeat_a_warning_but_can_cancel_it` and `test_second_id_joins_its_warning_although_the_source_has_not_seen_every_version`. **No campaign checks a gateway's own outputs across a restart.** |
 | A node or gateway with an outage is due after 4 s of contact, so one that returns in the last 4 s of an alert is excused. A subscriber gets 4 s more. | Confirmed | A node cannot notice the end of a dropout. It gets a digest every 2 s, and must then fetch and check the certificate. |
-| A member that cannot send need not act on an emergency alert until it can. | Not confirmed | It cannot check that the majority is away. If it acted, four stolen keys would sound it. **An open bug:** `test_node_that_can_only_receive_is_warned` is an expected failure. |
+| A member that cannot send need not act on an emergency alert until it can. | **Removed** | It now acts on [its replicas' word or two signatures](aggregators-vouched-for-a-forged-alert.md), and is due every alert. |
 | Below M4, only picks from 0.1 s before to 1 s after the true P wave qualify. | Narrowed since | A later one is not that wave's arrival within the tolerance of promise 2. Most nodes do not feel such a quake, so a window of seconds would make noise a quorum. |
 | Noise may be among the four picks, if three of the six are a quake's. | Confirmed | Promise 2 asks for arrivals that are consistent with one wave, which is now checked with a common source. No node can know the cause of its pick. The common source adds little: it rejected 9 of 150 random quorums in a square of 10 km, and none in one of 2 km. |
 | Nodes within a radius of 1 km are never timed, and need not alert under M5 or beyond 20 km. | Not confirmed | A bus triggers such a group too, and the brief forbids an alert for that. **An open bug:** in `test_quorum_within_one_noise_footprint_alerts_in_time`, an expected failure, 13 of 30 nodes pick an M4.0 and nobody is warned. From M4.3, that network alerted within 0.83 s. |

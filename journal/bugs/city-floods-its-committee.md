@@ -7,6 +7,6 @@
 - **Fix:** In a network of over 200 members, only associators, committee candidates and gateways address the committee (`LocalMember.may_address_committee`). The others ask the tier above, and get [signed notices](aggregators-vouched-for-a-forged-alert.md) from it.
   They also take turns to ask the committee, 200 a second for the whole network, because a node may be the only one that reaches the majority. Answers to digests share one bucket.
 - **Not done:** Limiting the committee's answers. A withheld answer is a timeout, and a timeout makes four keys sufficient.
-- **Cost:** In a city, a lone ordinary node that bridges two sides has its turn within an alert's 30 s in about one case of six. The members still get proposals and shaking reports from every district: about 220 datagrams a second each with 38,000 nodes, a quarter of an uplink in acknowledgements.
+- **Cost:** In a city, a lone ordinary node that bridges two sides has its turn within an alert's 30 s in about one case of six. With a city's share of turns, such a node among 60 was still found by the upper roles' indirect probes (4 of 4 seeds); no larger network was tried. The members still get proposals and shaking reports from every district: about 220 datagrams a second each with 38,000 nodes, a quarter of an uplink in acknowledgements.
 - **Measurements:** [City load](../city-load.md).
 - **Tests:** `tests/mesh/test_city_load.py`.
