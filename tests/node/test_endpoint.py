@@ -1,12 +1,13 @@
 """The start of a member's UDP endpoint, and the order in which it handles datagrams."""
 
 import socket
+from contextlib import closing
 from unittest.mock import Mock
 
 import uvloop
 from msgspec.structs import replace
 
-from quakemesh.member import endpoint
+from quakemesh.member import endpoint, mesh_socket
 from quakemesh.member.environment import Environment
 from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.protocol import wire
@@ -97,3 +98,22 @@ async def test_answer_comes_from_the_address_that_the_peer_wrote_to(tmp_path):
                 await wait_until(lambda: peer.getsockname() in sources)
                 member.execute_effects(Effects([Datagram(1, peer.getsockname(), b"answer", "")]))
                 assert peer.recvfrom(100) == (b"answer", (host, port))
+
+
+async def test_peer_on_the_same_host_does_not_decide_the_source_for_another(monkeypatch):
+    """The default source toward one of a server's own addresses is that address."""
+    monkeypatch.setattr(mesh_socket, "find_source_host", lambda host, _family: host)
+    sources, udp_socket = [], endpoint._bind_socket(("0.0.0.0", 0))
+    address = ("127.0.0.2", udp_socket.getsockname()[1])
+    with (
+        closing(mesh_socket.MeshSocket(udp_socket, lambda _, source: sources.append(source))) as server,
+        socket.socket(type=socket.SOCK_DGRAM) as local,
+        socket.socket(type=socket.SOCK_DGRAM) as home,
+    ):
+        for peer, host in ((local, "127.0.0.2"), (home, "127.0.0.1")):
+            peer.bind((host, 0))
+            peer.sendto(b"request", address)
+        await wait_until(lambda: len(sources) == 2)
+        server.send_datagram(b"answer", home.getsockname())
+        home.settimeout(TIMEOUT_S)
+        assert home.recvfrom(100) == (b"answer", address)

@@ -25,7 +25,6 @@ _IP_PKTINFO = 8  # From <linux/in.h>. Python 3.11 lacks it.
 _ANCILLARY_BYTES = socket.CMSG_SPACE(20)
 _PEER_COUNT_MAX = 16_384
 _PEER_AGE_S_MAX = 120.0
-_LOCAL_HOST_COUNT_MAX = 64
 _ROUTE_AGE_S_MAX = 10.0
 
 
@@ -37,8 +36,8 @@ class MeshSocket:
         self._loop = asyncio.get_running_loop()
         self._queue: deque[tuple[bytes, Address]] = deque()
         self._queue_bytes = 0
-        self._is_default: TTLCache[bytes, bool] = TTLCache(_LOCAL_HOST_COUNT_MAX, _ROUTE_AGE_S_MAX)
-        """By packed local address."""
+        self._is_default: TTLCache[tuple[str, bytes], bool] = TTLCache(_PEER_COUNT_MAX, _ROUTE_AGE_S_MAX)
+        """By the peer's host and the packed local address, since the default depends on the route."""
         self._sources: TTLCache[Address, bytes] = TTLCache(_PEER_COUNT_MAX, _PEER_AGE_S_MAX)
         """The packed local address of each peer that writes to another than the default one."""
         self._has_sources = False
@@ -82,10 +81,10 @@ class MeshSocket:
         return True
 
     def _record_destination(self, peer: Address, local_host: bytes) -> None:
-        if (is_default := self._is_default.get(local_host)) is None:
+        if (is_default := self._is_default.get(route := (peer[0], local_host))) is None:
             default_host = find_source_host(peer[0], self._family)
             is_default = default_host == socket.inet_ntop(self._family, local_host)
-            self._is_default[local_host] = is_default
+            self._is_default[route] = is_default
         if not is_default:
             self._sources[peer], self._has_sources = local_host, True
         elif self._has_sources:
