@@ -20,3 +20,5 @@ The new families of `benchmarks quakes.identity`, with 10 to 40 nodes, seeds 50,
 | `no-outage` (60 seeds) | 0 → 0 | 0.27 → 0.27 | 0 → 0 |
 
 An interrupted record stays as uncertain as a first estimate: twice the stated uncertainty covers all 185 errors.
+
+On new seeds from 80,000, with the later changes to the picker and to long records, `outage` ended over 1.5 too high in 0 of 47 cases instead of 4, and its RMS error fell from 0.87 to 0.56. The tester's script passes.
