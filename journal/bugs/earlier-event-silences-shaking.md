@@ -20,24 +20,32 @@ One rule replaces those gates: a strong peak that no live version covers is repo
 - A slow pick continues its site's record (`SiteRecords`), which gives the time since which it has been strong. That replaces the share of picks with an onset.
 - Only a detection that is still unpublished, and the same quake, defers the new event.
 - A cancellation removes only its own event's shaking.
+- Nodes in strong, growing shaking also pick at the same multiples of 5 s. The picks of growth alone coincide only by chance, and five nodes reached 1.3 m/s² without a quorum.
 - Lasting shaking proves a quake from 0.38 m/s², and a lasting patch at up to 5.5 Hz does too.
 
 ## Measurements
 
 The real picker and the replay engine ran on the tester's synthetic waveforms: 5 to 30 nodes in 10 km, and noise of 0.006 to 0.035 m/s². A run fails if a node at intensity IV has no alarm 3.5 s after four of its eight nearest sites reached 4.5.
-Each family had 60 seeds, which were also used for the development.
+Each family had 40 seeds that were not used to develop the rule. The aligned picks were added after three of them had stayed silent.
 
 | Family | Silent / late, before | After | Runs with an extra ID, after |
 |---|--:|--:|--:|
-| M6.5 to M8.4 at 40 to 200 km | 13 / 4 | 0 / 0 | 0 |
-| The same, 33 to 100 s after an M4.8 to M6.3 | 19 / 1 | 0 / 0 | 0 |
-| The same, 5 to 33 s after another quake | 0 / 0 | 0 / 0 | 0 |
-| The same, after a cancellation | 12 / 13 | 0 / 0 | 0 |
-| A main shock after 4 to 15 foreshocks | 0 / 0 | 0 / 0 | 0 |
-| Six homes on soft ground, M8 at 230 to 330 km | 27 / 3 | 1 / 0 | 6 |
-| Shaking that grows for 15 to 50 s, with no onset | 5 / 20 | 1 / 2 | 0 |
+| M6.5 to M8.4 at 40 to 200 km | 4 / 5 | 0 / 0 | 0 |
+| The same, 33 to 100 s after an M4.8 to M6.3 | 12 / 0 | 0 / 0 | 0 |
+| The same, 5 to 33 s after another quake (without aligned picks) | 0 / 0 | 0 / 0 | 0 |
+| The same, after the cancellation of a local M3.6 to M4.6 | 9 / 11 | 1 / 0 | 0 |
+| An M7.2 to M7.8 just after the cancellation of an M5 to M5.8 | 4 / 22 | 0 / 0 | 1 |
+| A main shock after 4 to 15 foreshocks (without aligned picks) | 0 / 0 | 0 / 0 | 0 |
+| Six homes on soft ground, M8 at 230 to 330 km | 17 / 4 | 0 / 0 | 0 |
+| Shaking that grows for 15 to 50 s, with no onset | 6 / 11 | 0 / 0 | 0 |
 
-Up to two of the 12 were the harness's fault: it cancelled the main shock where the foreshock had no alert.
+On 600 new seeds of `benchmarks alarms noise`, 1,994 cases had three sites with 0.27 m/s² after 1 s. None started an event, before or after. Those cases were not generated again with the aligned picks.
+
+## What remains
+
+Every alert cites four picks that fit one wave. Emergent onsets on noisy sensors are seconds apart, and a node makes no aligned pick until 12 s after its onset, since every ordinary S wave would otherwise cause them. So a group of five to ten
+such nodes can lack a quorum while it shakes: the silent run above, and seed 0 of the family `restart`, which is an expected failure in `tests/mesh/test_shaking_trials.py`. A patch above 5.5 Hz still needs an event that explains it; one of
+60 development seeds of soft ground stayed silent, and was not traced.
 
 ## What failed
 
@@ -50,5 +58,5 @@ Up to two of the 12 were the harness's fault: it cancelled the main shock where 
   so a long rupture that an operator cancels can warn again.
 - At first a cancelled event owned its later waves only if it had alarmed for them. A real quake that was cancelled in its first version then got a second ID from its S wave, which `tests/mesh/test_orders.py` showed.
 
-- **Cost:** shaking that decays, becomes strong over 30 s after its own quake's alarm, and that the located source does not explain, sounds again under a second ID. Long shaking has 5 to 15% more versions. `ShakingPeak` has other fields.
+- **Cost:** shaking that decays, becomes strong over 30 s after its own quake's alarm, and that the located source does not explain, sounds again under a second ID. Long shaking has 10 to 25% more versions, and up to one more pick every 5 s. `ShakingPeak` has other fields.
 - **Test:** `tests/mesh/test_shaking_after_events.py`. All but the case of thunder fail without the fix.

@@ -51,6 +51,14 @@ def test_shaking_that_grows_for_a_minute_always_has_a_fresh_pick():
     assert np.diff([strong_time_s - 12, *arrival_times, 100]).max() < 12
 
 
+def test_strong_growing_shaking_is_picked_at_the_same_times_at_all_sites():
+    times_s = np.arange(10, 71)
+    for growth_ratio in (1.02, 1.03, 1.05):
+        signal = build_signal(times_s, 0.3 * growth_ratio ** (times_s - 10), 0, duration_s=70)
+        arrival_times = np.array(pick_arrival_times(signal.build_blocks()))
+        assert np.abs(arrival_times[:, None] - np.arange(35, 70, 5)).min(axis=0).max() < 0.9
+
+
 @pytest.mark.parametrize("final_amplitude", [0.5, 0.0], ids=["machine", "coda"])
 def test_strong_shaking_that_does_not_grow_is_picked_once(final_amplitude):
     signal = build_signal([15, 90], [0.5, final_amplitude], 0, duration_s=90)

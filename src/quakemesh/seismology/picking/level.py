@@ -26,6 +26,11 @@ _QUIET_STA_RATIO = 2.5
 # An earlier pick is still fresh enough as evidence. Repeated picks give the sites more chances to coincide.
 _FIRST_SLOW_PICK_DELAY_S, _SLOW_PICK_INTERVAL_S = 12.0, 2.5
 _SLOW_GROWTH_WINDOW_S = 12.0
+# An RMS of 0.16 m/s² has peaks of about intensity IV.
+_ALIGNED_STA_MIN = 0.16**2
+_ALIGNED_INTERVAL_S, _ALIGNED_DURATION_S = 5.0, 15.0
+# A pick that precedes an aligned one by less is in its quorum anyway.
+_COINCIDENCE_S = 0.6
 # By then, the restarted high-pass filter has lost its transient.
 _GAP_SETTLING_S = 0.4
 
@@ -82,6 +87,9 @@ class SlowGrowthTrigger:
 
     The LTA and the retrigger threshold both follow a rupture that takes a minute to approach. Without new
     picks, no alert could cite evidence that is under 30 s old.
+
+    A quorum needs picks that fit one wave, and those of growth do only by chance. So while the shaking is
+    strong and has just grown, every node also picks at the same multiples of `_ALIGNED_INTERVAL_S`.
     """
 
     def __init__(self) -> None:
@@ -90,11 +98,13 @@ class SlowGrowthTrigger:
         self._picked_sta = self._quiet_sta = math.inf
         self._due_s = _FIRST_SLOW_PICK_DELAY_S
         self._settled_s = 0.0
+        self._picked_s = self._grown_s = -math.inf
+        self._slot = 0
         self._follows_gap = False
 
     def record_pick(self, elapsed_s: float) -> None:
         """Record a pick of the STA/LTA. The shaking of its first seconds belongs to it."""
-        self._due_s = elapsed_s + _FIRST_SLOW_PICK_DELAY_S
+        self._due_s, self._picked_s = elapsed_s + _FIRST_SLOW_PICK_DELAY_S, elapsed_s
         self._settled_s, self._picked_sta = elapsed_s + _GROWTH_S, 0.0
 
     def record_gap(self, elapsed_s: float) -> None:
@@ -104,8 +114,27 @@ class SlowGrowthTrigger:
         self._due_s, self._settled_s = elapsed_s + _GAP_SETTLING_S, 0.0
         self._follows_gap = True
 
-    def add_sta_peak(self, elapsed_s: float, sta_peak: float) -> bool:
-        """Return whether to pick, given the highest STA since the last call. `elapsed_s` is stream time."""
+    def add_sta_peak(self, elapsed_s: float, time: float, sta_peak: float) -> bool:
+        """Return whether to pick, given the highest STA since the last call.
+
+        `elapsed_s` is stream time, and `time` is on the clock that the nodes share.
+        """
+        previous_slot, self._slot = self._slot, math.floor(round(time, 4) / _ALIGNED_INTERVAL_S)
+        follows_gap = self._follows_gap
+        if self._has_grown(elapsed_s, sta_peak):
+            self._grown_s = self._grown_s if follows_gap else elapsed_s
+        elif (
+            self._slot == previous_slot
+            or elapsed_s - self._grown_s > _ALIGNED_DURATION_S
+            or elapsed_s - self._picked_s < _COINCIDENCE_S
+            or self._sta_peaks[0][1] < _ALIGNED_STA_MIN
+            or sta_peak < _SLOW_GROWTH_STA_MIN
+        ):
+            return False
+        self._due_s, self._picked_s = max(self._due_s, elapsed_s + _SLOW_PICK_INTERVAL_S), elapsed_s
+        return True
+
+    def _has_grown(self, elapsed_s: float, sta_peak: float) -> bool:
         while self._sta_peaks and self._sta_peaks[-1][1] <= sta_peak:
             self._sta_peaks.pop()
         self._sta_peaks.append((elapsed_s, sta_peak))
@@ -124,5 +153,5 @@ class SlowGrowthTrigger:
             return False
         if sta_peak < max(_SLOW_GROWTH_STA_RATIO * self._picked_sta, _QUIET_STA_RATIO * self._quiet_sta):
             return False
-        self._due_s, self._picked_sta = elapsed_s + _SLOW_PICK_INTERVAL_S, sta_peak
+        self._picked_sta = sta_peak
         return True

@@ -246,7 +246,9 @@ class _StreamPicker:
             # The STA may hold a glitch, which must not raise the retrigger threshold.
             self._retrigger.skip_interval()
             return []
-        has_grown = self._slow_growth.add_sta_peak(self._get_elapsed_s(), self._sta_lta.sta_peak)
+        has_grown = self._slow_growth.add_sta_peak(
+            self._get_elapsed_s(), self._latest_time, self._sta_lta.sta_peak
+        )
         self._retrigger.close_interval()
         return [self._emit_slow_trigger()] if has_grown else []
 
