@@ -1,3 +1,3 @@
 """Peer-to-peer earthquake early warning."""
 
-__version__ = "0.3.0"
+__version__ = "0.4.0"
