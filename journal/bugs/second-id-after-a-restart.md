@@ -5,4 +5,4 @@
 - **Cause:** saved certificates are offered to the mesh only after 4 s, so that peers can first supply a live one. A restarted committee proposes after a fraction of a second.
 - **Fix:** the planner gets the saved live versions at once, as it does an untrusted one: they start no warning, and only lend their ID, version number and area to the same P wave. None of the same 10 runs has a second ID.
 - **Still open:** a leader whose disk lacks the certificate, because it was not yet written or the leader is a standby, and a quake of which only the S wave is picked after the restart.
-- **Test:** `tests/mesh/test_restart_identity.py`.
+- **Test:** `tests/mesh/test_restart_identity.py`, with an expected failure for a committee that has lost its disks.
