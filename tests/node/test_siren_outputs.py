@@ -233,3 +233,19 @@ def test_each_language_of_the_page_has_three_sounds_that_differ_from_the_start()
         ]
         assert all(np.abs(start[:160]).max() > 100 for start in starts)
         assert np.abs(np.corrcoef(starts) - np.eye(3)).max() < 0.3
+
+
+async def test_relay_that_is_a_named_pipe_waits_for_its_reader(tmp_path):
+    """A script that reads it with `cat` has it closed between two values."""
+    os.mkfifo(path := tmp_path / "relay")
+    siren = Siren(config := SirenConfig(relay_file=path, duration_s=200), tmp_path)
+    siren._drive_siren()
+    assert siren.failure is None
+    with subprocess.Popen(build_commands(config, tmp_path).alarm) as player:
+        try:
+            await asyncio.sleep(0.5)
+            assert player.poll() is None
+            with contextlib.closing(open(os.open(path, os.O_RDWR | os.O_NONBLOCK), "rb", 0)) as reader:
+                assert await wait_until(reader.read) == b"1\n"
+        finally:
+            player.kill()

@@ -5,6 +5,7 @@ effect may still be under way, the opposite one runs a second time.
 """
 
 import contextlib
+import errno
 import logging
 import math
 import os
@@ -144,9 +145,9 @@ class SirenDriver:
         try:
             if self._commands.release_relay is not None:
                 self._commands.release_relay()
-        except BlockingIOError:
-            return  # An alarm of the last boot is still playing.
         except OSError as error:
+            if error.errno in (errno.EAGAIN, errno.ENXIO):
+                return  # An alarm of the last boot is still playing, or a named pipe has no reader yet.
             self._record_result(True, f"could not write to relay_file: {error.strerror}")
         self._may_relay_be_closed = False
 

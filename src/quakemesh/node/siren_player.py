@@ -40,8 +40,8 @@ def print_line(text: str) -> None:
         pass  # The alarm outlasts a node that was killed.
 
 
-def write_relay(relay_file: str, is_closed: bool) -> None:
-    descriptor = os.open(relay_file, os.O_WRONLY | os.O_NONBLOCK)
+def write_relay(relay_file: str, is_closed: bool, flags: int = 0) -> None:
+    descriptor = os.open(relay_file, os.O_WRONLY | flags)
     try:
         os.write(descriptor, b"%d\n" % is_closed)
     finally:
@@ -53,10 +53,10 @@ def release_relay(lock_path: str, relay_file: str) -> None:
     try:
         descriptor = os.open(lock_path, os.O_RDONLY)
     except OSError:
-        return write_relay(relay_file, False)
+        return write_relay(relay_file, False, os.O_NONBLOCK)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        write_relay(relay_file, False)
+        write_relay(relay_file, False, os.O_NONBLOCK)
     finally:
         os.close(descriptor)
 

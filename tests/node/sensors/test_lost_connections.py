@@ -57,3 +57,24 @@ async def test_input_reconnects_without_waiting_for_its_own_timeout(monkeypatch,
             await wait_until(lambda: len(writers) >= 2)
         finally:
             await cancel_task(task)
+
+
+async def test_seedlink_timeout_outlasts_a_name_server_that_is_down(monkeypatch):
+    """The C library asks the second name server after 5 s."""
+
+    async def connect_after_lookup(*address, connect=asyncio.open_connection):
+        await asyncio.sleep(5.1)
+        return await connect(*address)
+
+    writers = []
+    async with await asyncio.start_server(lambda _, writer: writers.append(writer), "127.0.0.1", 0) as server:
+        monkeypatch.setattr(asyncio, "open_connection", connect_after_lookup)
+        address = {"host": "127.0.0.1", "port": server.sockets[0].getsockname()[1]}
+        config = SeedLinkConfig(**address, network="XX", station="HOME", counts_per_m_s2=1)
+        task = asyncio.ensure_future(anext(seedlink.stream_seedlink(config)))
+        try:
+            await wait_until(lambda: writers)
+        finally:
+            await cancel_task(task)
+            for writer in writers:
+                writer.close()

@@ -33,8 +33,6 @@ HANDSHAKE_TIMEOUT_S = 10.0
 REORDERING_S_MAX = 2.5
 """A record that follows a gap waits this long for the missing ones."""
 
-# TCP doubles the interval between its attempts, so a longer wait would delay the reconnection.
-_CONNECT_TIMEOUT_S = 5.0
 _SEQUENCE_SIZE = 6
 _VERSION_2_RECORD_SIZE = 512
 _VERSION_3_START = b"MS\x03"
@@ -112,7 +110,7 @@ def stream_seedlink(config: SeedLinkConfig) -> BlockStream:
 
 async def _receive_blocks(config: SeedLinkConfig, warning_log: WarningLog) -> BlockStream:
     decoder = RecordDecoder(config)
-    async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+    async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
         reader, writer = await asyncio.open_connection(config.host, config.port)
     with contextlib.closing(writer):
         for option in KEEPALIVE_SOCKET_OPTIONS:
