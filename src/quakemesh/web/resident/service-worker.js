@@ -12,6 +12,8 @@ const NETWORK_TIMEOUT_MS = 3000;
 const UPDATE_TIMEOUT_MS = 120_000;
 // A browser has six connections for each host, and the alert stream must not wait for one.
 const UPDATE_CONNECTION_COUNT = 2;
+const PENDING_CACHE_NAME = "resident-pending";
+const COMPLETE_KEY = "is-complete";
 const HISTORY_KEY = "push-warnings";
 const RELEASE_0_2_HISTORY_KEY = "push-history";
 const NOTICES_KEY = "push-notices";
@@ -45,9 +47,24 @@ async function cachePage() {
     while (urls.length > 0) await downloadFile(urls.pop());
   });
   await Promise.all(downloads);
-  const cache = await caches.open(CACHE_NAME);
-  await Promise.all([...responses].map(([url, response]) => cache.put(url, response)));
+  await navigator.locks.request(PENDING_CACHE_NAME, async () => {
+    await caches.delete(PENDING_CACHE_NAME);
+    const cache = await caches.open(PENDING_CACHE_NAME);
+    await Promise.all([...responses].map(([url, response]) => cache.put(url, response)));
+    await cache.put(COMPLETE_KEY, new Response());
+  });
   if (!Number.isNaN(clockOffsetMs)) await saveRecord(CLOCK_OFFSET_KEY, clockOffsetMs);
+}
+
+/** Serve the files of the last complete download. One that ends while the page loads must wait for the next navigation. */
+function commitDownload() {
+  return navigator.locks.request(PENDING_CACHE_NAME, async () => {
+    if (!(await caches.match(COMPLETE_KEY, { cacheName: PENDING_CACHE_NAME }))) return;
+    const [pending, cache] = await Promise.all([PENDING_CACHE_NAME, CACHE_NAME].map((name) => caches.open(name)));
+    const requests = (await pending.keys()).filter(({ url }) => !url.endsWith(COMPLETE_KEY));
+    await Promise.all(requests.map(async (request) => cache.put(request, await pending.match(request))));
+    await caches.delete(PENDING_CACHE_NAME);
+  });
 }
 
 /** A navigation replaces the whole cache or none of it, because the modules of two releases do not work together. */
@@ -59,8 +76,9 @@ async function fetchWithFallback(event) {
     event.waitUntil(cacheUpdate);
     event.waitUntil(receipts.sendPending());
     await Promise.race([cacheUpdate, new Promise((resolve) => setTimeout(resolve, NETWORK_TIMEOUT_MS))]);
+    await commitDownload().catch(console.warn);
   }
-  return (await caches.match(event.request, { ignoreSearch: true })) ?? fetch(event.request);
+  return (await caches.match(event.request, { ignoreSearch: true, cacheName: CACHE_NAME })) ?? fetch(event.request);
 }
 
 /** The check precedes the lock, so that a late message does not hold up a live alarm. */
@@ -184,7 +202,7 @@ async function showPage() {
   await (tab ? tab.focus() : self.clients.openWindow("./"));
 }
 
-self.addEventListener("install", (event) => event.waitUntil(cachePage().then(() => self.skipWaiting())));
+self.addEventListener("install", (event) => event.waitUntil(cachePage().then(commitDownload).then(() => self.skipWaiting())));
 
 self.addEventListener("fetch", (event) => {
   if (!new URL(event.request.url).pathname.includes("/v1/")) event.respondWith(fetchWithFallback(event));
