@@ -9,8 +9,8 @@
     The receiver rechecks its suspects with each heartbeat, so returned associators displace their substitutes. In a lasting outage, the aggregators name the substitutes in answer to a heartbeat, and the timeout precedes the alert.
   - A node that can only receive believes one of its own replicas, or two signatures from its district's six best candidates.
 - **Considered:** Accepting the forwarded signatures of any district's default associators. Some district nearly always has two, so nobody would have to probe. But anyone could then carry the trust of a partition's side into the rest of the city.
-- **Cost:** In a district that has just lost two of its three associators, the nodes wait for one timeout of their own, about 0.5 to 1 s on home links. Three recorded seeds whose alerts were already late now have one to four nodes that are warned 2.2 to 3.8 s after the first receiver
-  (5000077035, 5000077081 and, before the rule for first standbys, 5000077091). An emergency certificate's datagram is about 180 bytes longer.
+- **Cost:** In a district that has just lost two of its three associators, the nodes wait for one timeout of their own, about 0.5 to 1 s on home links. Three recorded seeds whose alerts were already late then had one to four nodes that were warned 2.2 to 3.8 s after the first receiver
+  (5000077035, 5000077081 and 5000077091); only the second still does. An emergency certificate's datagram is about 180 bytes longer.
 - **Tests:** `tests/mesh/test_trust_notices.py`. Its two tests that asserted a successful forgery by aggregators or witnesses now assert that nobody is warned. `test_node_that_can_only_receive_is_due_every_alert` replaces the test of the excuse.
 - **Changed test:** The expected failure `test_last_node_is_warned_soon_after_the_first_without_the_committee_on_one_shared_core` passed on its one seed afterwards, but 1 of 6 seeds still failed (3 of 6 before). So the bug is open, and one seed shows it only by chance. That seed is now a passing case, and the expected failure requires all of 24.
 

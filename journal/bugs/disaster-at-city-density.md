@@ -1,5 +1,7 @@
 # The disaster at the whole city's size (open)
 
+This describes release 0.3.0. [City load](../city-load.md) has the repairs since; the run itself has not been repeated.
+
 `disaster` on 38,000 real nodes (d5861f21, seed 9601, 40 nodes a core, two real power losses, one run) fails `timely`, `no_missed_quake` and `strong_shaking`. It had 1,502 unwarned nodes, 23,556 slow or late warnings and 19,052 slow or
 late alarms. **The stage is known. The cause is only partly known, and the late first alert was not reproduced.** Nothing was repaired, and there is no test.
 
