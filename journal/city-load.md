@@ -25,7 +25,10 @@ and the detector changed between "before" and "after" too.
 | | The same four changes | 0.61 | 1.19 / 1.19 | 1.66 / 1.87 | 13.7% | 0 / 0 | Yes |
 | | All changes | 0.65 | 1.01 / 1.24 | 1.53 / 1.96 | 11.5% | 0 / 0 | Yes |
 
-In the seconds before that quake of 9,000 nodes, the five members got up to 10,200 datagrams a second before, and under 1,000 afterwards. After the emergency alert of `damage`, they got up to 5,900 and 800.
+`benchmarks city_load storm --nodes 38000 --seed 9602 --after-s 5`, a new seed with three members off, **passed** with no dropped datagram, on the code before the last repairs of the trust and the relays. The alarm reached the gateways after 1.64 s, and the
+running nodes after 2.16 s (p50) and 2.57 s (p99), 4.4% of them after their S wave. At most 252 members addressed one committee member in a second.
+
+In the seconds before the quake of 9,000 nodes, the five members got up to 10,200 datagrams a second before, and under 1,000 afterwards. After the emergency alert of `damage`, they got up to 5,900 and 800.
 
 ## Each change by itself
 
