@@ -1,4 +1,4 @@
-"""The rosters of earlier releases stay valid, and the next publication replaces them."""
+"""The rosters of earlier releases stay valid, and a publication replaces those of an earlier format."""
 
 import tarfile
 from pathlib import Path
@@ -9,7 +9,7 @@ import pytest
 from quakemesh.administration.network import Network
 from quakemesh.administration.positions import round_position
 from quakemesh.protocol.key_directory import KeyDirectory
-from quakemesh.protocol.roster_header import decode_header
+from quakemesh.protocol.roster_header import FORMAT_VERSION, decode_header
 from support.administration.organizer import run_command
 from support.protocol.signing import INITIAL_EPOCH, build_members, sign_roster
 
@@ -26,7 +26,8 @@ def test_released_roster_serves_subscribers_until_a_publication_replaces_it(arch
     assert (len(directory), directory.initial_epoch) == (len(released), released.initial_epoch)
     run_command("network", "publish", "--directory", network.directory)
     roster = network.read_roster()
-    assert roster.version > released.version
+    is_outdated = decode_header(memoryview(released.data))[0].format_version < FORMAT_VERSION
+    assert (roster.version > released.version) is is_outdated
     assert KeyDirectory.from_bytes(roster.export_key_directory(), roster.network_key).node_ids == []
     for index in range(len(released)):
         assert roster.get_member(index).station == round_position(released.get_member(index).station)

@@ -65,7 +65,7 @@ class Node:
     def __init__(self, network, node_index, directory):
         self._network, self._node_index, self._directory = network, node_index, directory
         self.stack, self.fault, self.saved_picks = contextlib.AsyncExitStack(), "none", []
-        self.written_picks = set()
+        self.emitted_picks, self.written_picks = [], set()
         self.is_responsive = threading.Event()
         self.is_responsive.set()
 
@@ -79,6 +79,7 @@ class Node:
 
     def make_pick(self):
         pick = self._network.build_pick(self._node_index, ORIGIN_TIME, self.recorder.allocate_sequence())
+        self.emitted_picks.append(pick)
         self.recorder.save_pick(pick)
         return pick
 
@@ -194,5 +195,12 @@ async def test_every_saved_pick_is_catalogued_once(tmp_path, request, database_u
         print(f"saved_pick_count={len(saved_picks)}")
         # A node that stops after an "error after the write" has a pick that it never acknowledged.
         unacknowledged = {pick for node in nodes for pick in node.written_picks}.difference(saved_picks)
-        assert await network.fetch_pick_keys() == network.get_pick_keys([*saved_picks, *unacknowledged])
+        # One that stops on a failed disk loses the picks in its memory, unless it has uploaded them.
+        keys, emitted = (
+            await network.fetch_pick_keys(),
+            {pick for node in nodes for pick in node.emitted_picks},
+        )
+        unwritten = emitted.difference(saved_picks, unacknowledged)
+        uploaded = [pick for pick in unwritten if network.get_pick_keys([pick])[0] in keys]
+        assert keys == network.get_pick_keys([*saved_picks, *unacknowledged, *uploaded])
         assert await network.fetch_pick_keys(conflicting="true") == []

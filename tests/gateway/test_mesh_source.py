@@ -25,6 +25,17 @@ from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, cancel_task, wait_for_port, wait_until
 
 
+async def wait_for_keys(port):
+    """The port opens before the gateway has joined the mesh, and it refuses orders until then."""
+
+    async def has_keys():
+        async with aiohttp.request("GET", f"http://127.0.0.1:{port}/v1/keys") as response:
+            return response.ok
+
+    await wait_for_port(port)
+    await wait_until(has_keys)
+
+
 async def wait_for_correct_time(url):
     async with asyncio.timeout(TIMEOUT_S), aiohttp.request("GET", f"{url}/v1/alerts") as response:
         async for _, data in read_events(response.content):
@@ -91,7 +102,7 @@ async def test_restarted_gateway_serves_the_cancellation_and_its_explanation(
     async def start_gateway():
         task = asyncio.create_task(run_gateway(GatewayConfig(mesh_configs[-1], port=port)))
         exit_stack.push_async_callback(cancel_task, task)
-        await wait_for_port(port)
+        await wait_for_keys(port)
         return task
 
     for mesh in mesh_configs[:-1]:
@@ -200,7 +211,7 @@ async def test_can_warn_follows_the_sensors_with_a_dead_test_url_and_after_a_res
         webhook = WebhookConfig(operator.url, WEBHOOK_SECRET, notifies_operator=True)
         config = GatewayConfig(mesh_configs[-1], port=port, silent_test=test_config, webhook=(webhook,))
         exit_stack.push_async_callback(cancel_task, task := asyncio.create_task(run_gateway(config)))
-        await wait_for_port(port)
+        await wait_for_keys(port)
         return task
 
     def set_sensing(is_sensing):

@@ -11,8 +11,8 @@ from quakemesh.member.endpoint import open_endpoint
 from quakemesh.member.environment import Environment
 from support.gateway.network import open_stream
 from support.ports import find_free_port
-from support.waiting import cancel_task, wait_for_port, wait_until
-from tests.gateway.test_mesh_source import mesh_configs, sign_drill_and_cancellation  # noqa: F401
+from support.waiting import cancel_task, wait_until
+from tests.gateway.test_mesh_source import mesh_configs, sign_drill_and_cancellation, wait_for_keys  # noqa: F401
 
 
 async def test_nodes_get_a_cancellation_from_a_gateway_that_restarted_while_they_were_off(
@@ -23,7 +23,7 @@ async def test_nodes_get_a_cancellation_from_a_gateway_that_restarted_while_they
     async def start_gateway():
         task = asyncio.create_task(run_gateway(GatewayConfig(mesh_configs[-1], port=port)))
         exit_stack.push_async_callback(cancel_task, task)
-        await wait_for_port(port)
+        await wait_for_keys(port)
         return task
 
     url = f"http://127.0.0.1:{(port := find_free_port())}"

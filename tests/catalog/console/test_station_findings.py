@@ -44,7 +44,7 @@ def record_quake(network, number):
         for index, time in enumerate(compute_p_arrival_times(CITY, quake).tolist())
     ]
     with open_database(network.config) as database:
-        database.write(insert_rows, recordings, recordings.c.keys(), rows)
+        database.write(insert_rows, recordings, recordings.c.keys()[: len(rows[0])], rows)
 
 
 def review_network(network):
