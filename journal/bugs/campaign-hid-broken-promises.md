@@ -20,7 +20,7 @@
 | `earlier-alarm` | 1 | The late alarms, and a false alert |
 | `cancellation` | 3 | Late or missing alerts, and a false one |
 
-These runs were not traced. In seed 0 of `restart`, the "false" alert is the event that a real M8.1's shaking started: the checker attributes no pick later than 2 s after the S wave to a quake.
+Only the two false alerts were traced (`earlier-alarm` 100 and `cancellation` 102). Each is the only ID of a real quake, an M8.2 and an M7.4, and came 36 and 18 s after its P wave, while it shook 9 and 7 nodes strongly. In seed 0 of `restart` too, the "false" alert is the event that a real M8.1's shaking started: the checker attributes no pick later than 2 s after the S wave to a quake.
 
 ## The second town's alert after 7.6 s
 
