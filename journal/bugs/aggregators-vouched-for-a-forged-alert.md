@@ -6,13 +6,21 @@
 - **Fix:** An associator signs the event ID and the alert's expiry. Aggregators forward two such signatures, inside the certificate's datagram if they fit, and every receiver verifies them. The witnesses' shortcut and the checker's excuse are gone.
   - The expiry keeps a replayed signature from covering a forged version with later evidence.
   - A substitute's signature counts only after the receiver's own probes of the better candidates have timed out. The aggregator names those that it still hears, so a district probes only failed homes. It forwards the certificate and that list after one miss, so the timeouts of the tiers overlap.
-    The receiver rechecks its suspects with each heartbeat, so returned associators displace their substitutes. In a lasting outage, the aggregators name the substitutes in answer to a heartbeat, and the timeout precedes the alert.
+    The receiver rechecks its suspects with each heartbeat, so returned associators displace their substitutes.
   - A node that can only receive believes one of its own replicas, or two signatures from its district's six best candidates.
 - **Considered:** Accepting the forwarded signatures of any district's default associators. Some district nearly always has two, so nobody would have to probe. But anyone could then carry the trust of a partition's side into the rest of the city.
 - **Cost:** In a district that has just lost two of its three associators, the nodes wait for one timeout of their own, about 0.5 to 1 s on home links. Three recorded seeds whose alerts were already late then had one to four nodes that were warned 2.2 to 3.8 s after the first receiver
   (5000077035, 5000077081 and 5000077091); only the second still does. An emergency certificate's datagram is about 180 bytes longer.
 - **Tests:** `tests/mesh/test_trust_notices.py`. Its two tests that asserted a successful forgery by aggregators or witnesses now assert that nobody is warned. `test_node_that_can_only_receive_is_due_every_alert` replaces the test of the excuse.
 - **Changed test:** The expected failure `test_last_node_is_warned_soon_after_the_first_without_the_committee_on_one_shared_core` passed on its one seed afterwards, but 1 of 6 seeds still failed (3 of 6 before). So the bug is open, and one seed shows it only by chance. That seed is now a passing case, and the expected failure requires all of 24.
+
+## Open: the timeout is also spent in a lasting outage
+
+A node probes its district's failed associators only when an emergency certificate arrives, however long ago they failed. The expected failure is `test_substitutes_of_an_old_outage_count_without_a_timeout`.
+
+**Attempt, undone:** An aggregator answered each heartbeat with a list of the substitutes, so that the timeout preceded the alert. The test passed, but 2 of the 450 recorded seeds then failed, both with partitions that gateways join: 1061000066 with a second ID,
+and 1061000222 with an alert after 2.4 s. A bisection led to that commit, and both pass without that message, whatever the aggregator's wait for a second signature. It was not established whether the early suspicions caused the failures, or whether the
+additional datagrams only changed the schedule and exposed an older bug. Without the message, home-link seed 5000002063 fails again, with an alarm that is 0.3 s late, and moved from the passing seeds to the expected failures.
 
 ## A slow link check discarded the timeouts
 

@@ -101,6 +101,9 @@ def test_substitutes_count_only_after_the_receivers_own_timeouts(failed_count):
     assert warned >= nodes if failed_count == 2 else warned == set()
 
 
+@pytest.mark.xfail(
+    reason="a node probes failed associators only during an alert", raises=AssertionError, strict=True
+)
 def test_substitutes_of_an_old_outage_count_without_a_timeout():
     cluster = ScriptedCluster(80, quakes=(), node_count=220, links=LOSSLESS_LINKS)
     ranking, keys = cluster.roster.topology.rank_associators(0), Signers(cluster)

@@ -417,7 +417,7 @@ class MeshNode:
                         self._effects.pending.peer_picks.append(message.pick)
                 case messages.Announcement() | messages.Inventory() | messages.EpochUpdate():
                     self._gossip.handle_message(sender, message)
-                case messages.DeliveryReport() | messages.AssociatorList():
+                case messages.DeliveryReport():
                     self._gossip.handle_message(sender, message)
                 case messages.ArchiveNotice() | messages.ArchiveQuery() | messages.ArchivePage():
                     self._gossip.handle_message(sender, message)

@@ -287,12 +287,6 @@ class TrustQuery(_Record, frozen=True, tag=50):
     event_id: EventId
 
 
-class AssociatorList(_Record, frozen=True, tag=51):
-    """From an aggregator to a member: the district's replicas, while a default one has failed."""
-
-    associators: Annotated[tuple[NodeIndex, ...], Meta(max_length=REPLICA_COUNT)]
-
-
 class Announcement(_Record, frozen=True, tag=15):
     """A certificate, which the receiver distributes to the tier below `role`.
 
@@ -405,7 +399,6 @@ GossipMessage = (
     Announcement
     | TrustNotice
     | TrustQuery
-    | AssociatorList
     | DeliveryReport
     | Inventory
     | EpochUpdate

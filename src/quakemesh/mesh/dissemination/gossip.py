@@ -32,7 +32,6 @@ from quakemesh.protocol.messages import (
     ArchiveNotice,
     ArchivePage,
     ArchiveQuery,
-    AssociatorList,
     DeliveryReport,
     EpochUpdate,
     GossipMessage,
@@ -103,8 +102,6 @@ class Gossip(NodePart):
                 self._emergency_trust.handle_notice(sender, message)
             case TrustQuery():
                 self._emergency_trust.handle_query(sender, message)
-            case AssociatorList():
-                self._emergency_trust.notices.check_substitutes(sender, message)
             case ArchiveQuery():
                 self._archive_server.handle_query(sender, message)
                 # A node without an archive must still fetch what its descendants need.
@@ -130,8 +127,6 @@ class Gossip(NodePart):
         self._events.remove_old_entries(self._clock.wall)
 
     def compare_digest(self, sender: int, heartbeat: Heartbeat) -> None:
-        if heartbeat.role is Role.AGGREGATOR:
-            self._emergency_trust.notices.report_substitutes(sender)
         if not self._distributor.cell_distributor.handle_heartbeat(sender, heartbeat):
             self._repair.compare_digest(sender, heartbeat)
 

@@ -18,7 +18,7 @@ from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.roles.candidates import SUSPECT_PROBE_INTERVAL_S
 from quakemesh.protocol import wire
 from quakemesh.protocol.alerts import Alert, has_regular_majority
-from quakemesh.protocol.messages import Announcement, AssociatorList, Role, TrustNotice, TrustSignature
+from quakemesh.protocol.messages import Announcement, Role, TrustNotice, TrustSignature
 from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.protocol.trust_signatures import get_expiry_time_ms, sign_trust, verify_trust
 from quakemesh.seismology.types import PICK_AGE_S_MAX
@@ -128,17 +128,6 @@ class TrustNotices(NodePart):
         expected = signers if len(signers) >= _REQUIRED_SIGNER_COUNT else notice.associators
         if len(route.select_replicas(expected, self._detector.is_suspected)) < _REQUIRED_SIGNER_COUNT:
             self._probe_better_candidates(expected, notice.associators)
-
-    def report_substitutes(self, peer: int) -> None:
-        """Make `peer` check the failed associators in quiet time, so that an aftershock needs no timeout."""
-        if Role.AGGREGATOR in self._member.active_roles and peer in self._member.cell_members:
-            route = self._routes.get_own_route(Role.ASSOCIATOR)
-            if (replicas := tuple(route.get_replicas())) != route.default_replicas:
-                self._channel.send(peer, AssociatorList(replicas))
-
-    def check_substitutes(self, sender: int, message: AssociatorList) -> None:
-        if sender in self._member.cell_members:
-            self._probe_better_candidates(message.associators)
 
     def repeat_probes(self) -> None:
         """A pause or a dropout of this member discards its timeouts."""
