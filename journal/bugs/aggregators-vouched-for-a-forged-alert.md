@@ -20,7 +20,7 @@ A node probes its district's failed associators only when an emergency certifica
 
 **Attempt, undone:** An aggregator answered each heartbeat with a list of the substitutes, so that the timeout preceded the alert. The test passed, but 2 of the 450 recorded seeds then failed, both with partitions that gateways join: 1061000066 with a second ID,
 and 1061000222 with an alert after 2.4 s. A bisection led to that commit, and both pass without that message, whatever the aggregator's wait for a second signature. It was not established whether the early suspicions caused the failures, or whether the
-additional datagrams only changed the schedule and exposed an older bug. Without the message, home-link seed 5000002063 fails again, with an alarm that is 0.3 s late, and moved from the passing seeds to the expected failures.
+additional datagrams only changed the schedule and exposed an older bug. Without the message, home-link seed 5000002063 fails again, with an alarm that is 0.3 s late, and moved from the passing seeds to the expected failures. So did [seed 70546](second-warning-under-two-partitions.md).
 
 ## A slow link check discarded the timeouts
 
