@@ -145,7 +145,7 @@ class ApplicationTable:
         return next(iter(self._select_applications("node_id = ?", node_id)), None)
 
     def list_applications(self, state: State) -> list[Application]:
-        return self._select_applications("state = ? ORDER BY rowid", state)
+        return self._select_applications("state = ? ORDER BY received_time, rowid", state)
 
     def save_rejections(self, node_ids: Iterable[str]) -> list[str]:
         """Only the latest `REJECTED_COUNT_MAX` rejected applications are kept. Return the others' IDs."""
